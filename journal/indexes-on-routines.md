@@ -40,3 +40,16 @@ An index that was built below cluster version 7 has no such record until it is n
 ## A query's own call
 
 It runs with the session's path and zone, and the index's does not: see [the bug](bugs/gx-index-differs-from-the-querys-call.md).
+
+## Across an upgrade
+
+A fix that changes what a function returns changes its index's keys, [even while both releases serve](bugs/gx-upgrade-corrupts-an-index.md).
+
+| option | verdict |
+|---|---|
+| hold those fixes back until the upgrade is finalized | The keys would change at that moment instead. |
+| rebuild each index as part of finalizing | It could fail on duplicates, and misses a backup that is restored later. |
+| refuse writes to such tables until `REINDEX` | No `REINDEX` helps while both releases serve, so that is an outage for the whole upgrade. |
+| **an index keeps the rules under which it was built** | Chosen. Its routines also see cluster version 6, so whatever waits for version 7 is covered unasked. |
+
+The other differences were listed from the changes since 0.4.0, by reading. Any later fix to a function's result must ask `Rules` too.

@@ -238,3 +238,30 @@ def a_partitioned_table_takes_no_foreign_key_that_is_not_valid(db):
     session("CREATE TABLE accounts (id int PRIMARY KEY)", "CREATE TABLE entries (account int) PARTITION BY HASH (account)")
     error = session.error("ALTER TABLE entries ADD FOREIGN KEY (account) REFERENCES accounts NOT VALID")
     expect(error == "42809", error)
+
+
+@case("promise", coordinators=1)
+def an_upsert_finds_a_loaded_index_that_casts_to_a_domain(db):
+    """The dump repeats the domain's length inside the cast, which makes no other expression of it."""
+    sessions = dumped_and_loaded(
+        db,
+        "CREATE DOMAIN currency AS varchar(3); CREATE TABLE wallets (owner int, c currency, code text)",
+        "CREATE FUNCTION nvl(anyelement, anyelement) RETURNS anyelement IMMUTABLE LANGUAGE sql AS 'SELECT coalesce($1, $2)'",
+        "CREATE UNIQUE INDEX ON wallets (owner) WHERE c = 'USD'::currency",
+        "CREATE UNIQUE INDEX ON wallets (nvl(c, '')); CREATE UNIQUE INDEX ON wallets ((code::currency))",
+    )
+    for arbiter in ("(owner) WHERE c = 'USD'::currency", "(nvl(c, ''))", "((code::currency))"):
+        expect_alike(sessions, f"INSERT INTO wallets VALUES (1, 'USD', 'USD') ON CONFLICT {arbiter} DO NOTHING RETURNING owner")
+
+
+@case("wrong", coordinators=1)
+def a_variadic_argument_is_held_to_its_domain(db):
+    """So it is whether the call gathers it into an array, or a dump has spelled that array out."""
+    for session in dumped_and_loaded(
+        db,
+        "CREATE DOMAIN cash AS numeric(10, 2) CHECK (VALUE > 0)",
+        "CREATE FUNCTION first_of(VARIADIC cash[]) RETURNS text LANGUAGE sql AS 'SELECT $1[1]::text'",
+        "CREATE TABLE bills (fee text DEFAULT first_of(1.005, '1'))",
+    ):
+        expect(session.error("SELECT first_of(1, -5)") == "23514", "a negative amount has passed")
+        expect(session("INSERT INTO bills DEFAULT VALUES RETURNING fee") == [("1.01",)], "the amount is not rounded")

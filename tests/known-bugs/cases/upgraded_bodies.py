@@ -6,7 +6,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from rig import case
+from rig import case, expect
 from steps import must
 
 FOLDERS = Path(__file__).resolve().parents[2] / "formats" / "format-6.tar.xz"
@@ -22,6 +22,13 @@ def before_finalize(db, *statements):
     db.session()(*statements)
 
 
+def finalize(db):
+    while db.command("upgrade", "finalize").returncode:
+        time.sleep(0.5)
+    # A coordinator that starts now knows the new version.
+    must(db.restart("coordinator-1"))
+
+
 @case("promise", coordinators=1, control=False)
 def an_unrelated_definition_after_finalize_fails_no_caller(db):
     """The definition stores the bindings of its role's old routines, which is no change to their callers."""
@@ -31,10 +38,7 @@ def an_unrelated_definition_after_finalize_fails_no_caller(db):
         "INSERT INTO t VALUES (1, 0)",
         "CREATE FUNCTION pay(k int) RETURNS int BEGIN ATOMIC UPDATE t SET n = n + 1 WHERE id = k RETURNING n; END",
     )
-    while db.command("upgrade", "finalize").returncode:
-        time.sleep(0.5)
-    # A coordinator that starts now knows the new version.
-    must(db.restart("coordinator-1"))
+    finalize(db)
     payer = db.session()
     payer("BEGIN ISOLATION LEVEL READ COMMITTED", "SELECT pay(1)")
     db.session()("CREATE TABLE unrelated (i int)")
@@ -51,3 +55,17 @@ def an_unused_column_can_be_retyped_before_finalize(db):
         "CREATE FUNCTION f() RETURNS int RETURN (SELECT a FROM g())",
     )
     db.session()("ALTER TABLE t DROP b", "ALTER TABLE t ALTER c TYPE varchar(9)")
+
+
+@case("promise", coordinators=1, control=False)
+def an_old_bodys_caller_needs_no_schema_that_its_owner_may_use(db):
+    """As for a body that has bindings. A schema that its owner may not use is still closed to it."""
+    before_finalize(
+        db,
+        "CREATE ROLE teller; CREATE SCHEMA vault; CREATE FUNCTION vault.rate() RETURNS int RETURN 2",
+        "CREATE FUNCTION lent() RETURNS int RETURN vault.rate(); CREATE FUNCTION taken() RETURNS int RETURN vault.rate()",
+        "ALTER FUNCTION taken OWNER TO teller",
+    )
+    session = db.session()
+    found = session("SET ROLE teller", "SELECT lent()"), session.error("SELECT taken()")
+    expect(found == ([(2,)], "42501"), found)

@@ -238,7 +238,7 @@ impl Scope<'_> {
         if to == Type::Record && typed.ty.is_some_and(Type::is_row) {
             return Ok(typed);
         }
-        if self.is_read_by_domain(&typed, (to, modifier)) {
+        if self.is_read_by_domain(&typed, (to, modifier)) && !self.resolver.keeps_old_results() {
             let collation = typed.collation;
             return Ok(self
                 .read_as_domain(typed, (to, modifier))?

@@ -87,7 +87,7 @@ impl Scope<'_> {
         match &self.views {
             Views::Running(bindings) => bindings.hidden_extensions.contains(&oid),
             Views::Expanding(view) => view.hidden_extensions.contains(&oid),
-            _ if self.made_with.is_some() => false,
+            _ if self.made_with.is_some() || self.resolver.keeps_old_results() => false,
             Views::Defining(_) if self.resolver.cluster_version() < base::ClusterVersion::V7 => {
                 false
             }

@@ -74,6 +74,11 @@ impl Scope<'_> {
 
     /// All that it has noted, and all that the resolver has found.
     pub fn take_needs(&mut self) -> Needs {
+        if let Some(owner) = self.looked_up_by {
+            let is_met = |it: &Need| matches!(it.what, Use::Object(schema, Privileges::USAGE, _) if self.resolver.is_open_to(schema, owner));
+            let unmet = self.needs.uses.iter().filter(|it| !is_met(it));
+            self.needs.uses = unmet.copied().collect();
+        }
         Needs {
             resolved: self.resolver.record(),
             ..std::mem::take(&mut self.needs)

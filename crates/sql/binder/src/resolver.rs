@@ -274,6 +274,14 @@ impl Resolver {
         schema.is_some_and(|it| !self.names.may_search(it))
     }
 
+    pub fn is_open_to(&self, schema: Oid, role: Oid) -> bool {
+        let names = Namespace {
+            actor: Actor::new(role),
+            ..self.names.clone()
+        };
+        (names.catalog.schema(schema)).is_some_and(|it| names.may_search(it))
+    }
+
     /// The enum or the domain to which a call of this name could be a cast.
     pub fn cast_named(&self, schema: Option<&str>, name: &str) -> Option<Oid> {
         let found = self.names.type_named(schema, name)?;
@@ -283,6 +291,11 @@ impl Resolver {
 
     pub fn cluster_version(&self) -> base::ClusterVersion {
         self.names.cluster_version
+    }
+
+    /// See [`catalog::Rules::Version6`].
+    pub fn keeps_old_results(&self) -> bool {
+        self.names.rules == catalog::Rules::Version6
     }
 
     pub fn is_superuser(&self) -> bool {

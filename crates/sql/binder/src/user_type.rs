@@ -62,7 +62,7 @@ impl Scope<'_> {
     /// Whether a call that has a type's name is of a routine that takes just its argument's type.
     fn prefers_a_routine(&mut self, call: &Call, value: &Expression) -> Bound<bool> {
         let routines = self.routines_named(&call.function)?;
-        if routines.is_empty() {
+        if routines.is_empty() || self.resolver.keeps_old_results() {
             return Ok(false);
         }
         let Typed { ty, modifier, .. } = self.bind(value)?;

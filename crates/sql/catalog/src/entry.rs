@@ -60,12 +60,14 @@ impl Table {
     ) -> Result<Terms, SqlError> {
         let mut terms = Terms::new();
         if (index.predicate.as_ref()).map_or(Ok(true), |it| {
-            catalog.compute(it, values).map(|it| it == true.into())
+            catalog
+                .compute(it, values, index.rules())
+                .map(|it| it == true.into())
         })? {
             for (place, key) in index.keys.iter().enumerate() {
                 terms.extend(
                     key.term_class()
-                        .terms(place, &catalog.compute(&key.value, values)?),
+                        .terms(place, &catalog.compute(&key.value, values, index.rules())?),
                 );
             }
         }
@@ -102,13 +104,13 @@ impl Table {
     ) -> Result<Option<Entry>, SqlError> {
         assert!(!index.is_inverted(), "a row has many entries there");
         if let Some(predicate) = &index.predicate
-            && catalog.compute(predicate, values)? != true.into()
+            && catalog.compute(predicate, values, index.rules())? != true.into()
         {
             return Ok(None);
         }
         let mut fields = Vec::with_capacity(index.keys.len() + self.key.len());
         for key in &index.keys {
-            fields.push(catalog.compute(&key.value, values)?);
+            fields.push(catalog.compute(&key.value, values, index.rules())?);
         }
         let is_unique = match index.uniqueness {
             Uniqueness::NotUnique => false,

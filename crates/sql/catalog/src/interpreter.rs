@@ -9,7 +9,17 @@ use crate::{
     Acl, Catalog, Column, Grant, Index, Oid, Privileges, Role, Routine, Schema, Source, Table,
 };
 
-type Evaluate = dyn Fn(&Rc<Catalog>, &Expr, &[Value]) -> Result<Value, SqlError>;
+type Evaluate = dyn Fn(&Rc<Catalog>, &Expr, &[Value], Rules) -> Result<Value, SqlError>;
+
+/// By which release's rules routines give their results.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Rules {
+    #[default]
+    Present,
+    /// Those of cluster version 6, with its mistakes. An index that was built under them keeps them
+    /// until it is built again, since its entries could not otherwise be found.
+    Version6,
+}
 
 /// Gives what an expression that calls routines makes of a row. That must follow from the catalog
 /// and the row alone, since an entry is found for removal by working it out again.
@@ -18,7 +28,7 @@ pub struct Interpreter(pub Rc<Evaluate>);
 
 impl Default for Interpreter {
     fn default() -> Self {
-        Self(Rc::new(|_, _, _| {
+        Self(Rc::new(|_, _, _, _| {
             Err(SqlError::internal("no routine can be run here"))
         }))
     }
@@ -31,9 +41,14 @@ impl std::fmt::Debug for Interpreter {
 }
 
 impl Catalog {
-    pub fn compute(self: &Rc<Self>, expr: &Expr, row: &[Value]) -> Result<Value, SqlError> {
+    pub fn compute(
+        self: &Rc<Self>,
+        expr: &Expr,
+        row: &[Value],
+        rules: Rules,
+    ) -> Result<Value, SqlError> {
         match expr.contains(&|it| it.routine().is_some()) {
-            true => self.interpreter.0(self, expr, row),
+            true => self.interpreter.0(self, expr, row, rules),
             false => expr.evaluate(row, &[]),
         }
     }
@@ -104,10 +119,21 @@ impl Catalog {
         routines
     }
 
-    /// Where [`compute`](Self::compute) looks for names in a call of `routine`, unless that sets a path.
-    pub fn path_for(&self, routine: &Routine) -> impl Iterator<Item = &str> {
-        let own = self.schema(routine.schema).map(|it| it.name.as_str());
-        own.into_iter().chain(["public"])
+    /// Where [`compute`](Self::compute) looks for names in a call of one of `routines`, unless that sets
+    /// a path. Each has its own, but under [`Rules::Version6`] those of an expression share one.
+    pub fn path_for(&self, routines: &[&Rc<Routine>]) -> Vec<&str> {
+        let own = routines.iter().filter_map(|it| self.schema(it.schema));
+        own.map(|it| it.name.as_str()).chain(["public"]).collect()
+    }
+}
+
+impl Index {
+    /// Those by which its routines, if it calls any, work out its entries.
+    pub fn rules(&self) -> Rules {
+        match self.personal_schemas {
+            Some(_) => Rules::Present,
+            None => Rules::Version6,
+        }
     }
 }
 

@@ -54,7 +54,7 @@ pub use constraint::{Constraint, Deferral, ForeignKey, Match, ReferentialAction,
 pub use entry::Entry;
 pub use extension::{AvailableExtension, Extension};
 pub use index::{Index, IndexKey, IndexMethod, IndexState, Uniqueness};
-pub use interpreter::Interpreter;
+pub use interpreter::{Interpreter, Rules};
 pub use meaning::{Depth, Meaning};
 pub use namespace::{Namespace, SearchPath};
 pub use object::{Object, Oid, Schema};

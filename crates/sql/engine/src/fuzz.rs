@@ -74,6 +74,7 @@ impl Workspace {
                 zone: Zone::UTC,
                 dates: Default::default(),
                 intervals: Default::default(),
+                rules: Default::default(),
                 now: None,
             },
             first_free: Oid(20_000),

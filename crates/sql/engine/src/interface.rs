@@ -87,6 +87,7 @@ impl SessionState {
             actor: self.variables.actor(),
             search_path: self.variables.search_path().into(),
             style: self.variables.style_name(),
+            rules: self.calls.rules(),
         }
     }
 
@@ -107,7 +108,10 @@ impl SessionState {
     }
 
     pub(crate) fn cluster_version(&self) -> base::ClusterVersion {
-        self.placement.map().cluster_version()
+        match self.calls.rules() {
+            catalog::Rules::Present => self.placement.map().cluster_version(),
+            catalog::Rules::Version6 => base::ClusterVersion(6),
+        }
     }
 
     /// What names mean to it in this catalog.
@@ -117,6 +121,7 @@ impl SessionState {
             dates: self.variables.style().dates,
             intervals: self.variables.style().intervals,
             now: None,
+            rules: self.calls.rules(),
             cluster_version: self.cluster_version(),
             catalog,
             actor: self.variables.actor(),
@@ -159,6 +164,7 @@ pub struct Outlook {
     pub search_path: SearchPath,
     /// A literal may leave out its time zone.
     pub style: Arc<str>,
+    pub rules: catalog::Rules,
 }
 
 /// Whom a [`RowSink`]'s rows are for.

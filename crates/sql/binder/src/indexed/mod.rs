@@ -18,12 +18,12 @@ mod walk;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use catalog::{Catalog, Column, Extent, Index, Object, Oid, Privileges, Routine, Table};
+use catalog::{Catalog, Column, Extent, Index, Object, Oid, Privileges, Routine, Rules, Table};
 use types::{SqlError, SqlState};
 
 use crate::Bound;
 pub(crate) use session::unsuited_indexes;
-use walk::{Visit, Walk};
+use walk::{Start, Visit, Walk};
 
 /// All that the routines of one index could find in one catalog.
 #[derive(Default)]
@@ -46,7 +46,7 @@ struct Reached {
 /// The reaches of one catalog's indexes. Those that name the same things, as on partitions, share one.
 pub struct Reaches<'a> {
     catalog: &'a Catalog,
-    known: BTreeMap<BTreeSet<Oid>, Rc<Reach>>,
+    known: BTreeMap<(BTreeSet<Oid>, Vec<Start<'a>>), Rc<Reach>>,
 }
 
 impl<'a> Reaches<'a> {
@@ -57,15 +57,21 @@ impl<'a> Reaches<'a> {
 
     pub fn of(&mut self, table: &Table, index: &Index) -> Rc<Reach> {
         let (catalog, mut named) = (self.catalog, BTreeSet::new());
+        let mut starts = Vec::new();
         for expr in index.expressions() {
             named.extend(catalog.mentions(expr));
-            named.extend(catalog.routines_in(expr).iter().map(|it| it.oid));
+            let routines = catalog.routines_in(expr);
+            starts.extend(routines.iter().map(|it| match index.rules() {
+                Rules::Present => (it.oid, catalog.path_for(&[it])),
+                Rules::Version6 => (it.oid, catalog.path_for(&routines)),
+            }));
             let read = crate::definition::columns_read(expr).into_iter();
             let read = read.filter_map(|at| table.columns.get(at));
             named.extend(read.filter_map(|it| catalog.type_owner(it.ty, it.modifier)));
         }
-        let entry = self.known.entry(named);
-        (entry.or_insert_with_key(|named| Walk::from(named, catalog).into())).clone()
+        let entry = self.known.entry((named, starts));
+        (entry.or_insert_with_key(|(named, starts)| Walk::from(starts, named, catalog).into()))
+            .clone()
     }
 
     /// That of the index in this catalog which has the same storage as `index`.

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use catalog::{Actor, Body, Namespace, Object, Oid, Routine};
+use catalog::{Actor, Body, Catalog, Index, Namespace, Object, Oid, Routine, Rules};
 use types::signature::Pattern;
 use types::time::{DateOrder, IntervalStyle, Zone};
 use types::{Category, Function, Operation, Service, Type};
@@ -20,7 +20,9 @@ pub fn unsuited_indexes(tables: impl Iterator<Item = Oid>, names: &Namespace) ->
     for table in tables.filter_map(|it| names.catalog.table(it)) {
         for index in table.indexes_on_routines() {
             let reach = reaches.of(table, index);
-            if !reach.is_as_recorded_in(index) || !reach.suits(names) {
+            let is_outmoded =
+                index.rules() == Rules::Version6 && reach.heeds_rules(&names.catalog, index);
+            if is_outmoded || !reach.is_as_recorded_in(index) || !reach.suits(names) {
                 unsuited.insert(index.oid);
             }
         }
@@ -29,6 +31,25 @@ pub fn unsuited_indexes(tables: impl Iterator<Item = Oid>, names: &Namespace) ->
 }
 
 impl Reach {
+    /// Whether its routines use anything for which [`Rules::Version6`] may give another result.
+    fn heeds_rules(&self, catalog: &Catalog, index: &Index) -> bool {
+        let called = index.expressions().flat_map(|it| catalog.routines_in(it));
+        let is_changed = |it: &super::Reached| match &it.object {
+            Object::Routine(routine) => match &routine.body {
+                _ if walk::extensions_with(&routine.name).next().is_some() => true,
+                Body::PlPgSql(text) => {
+                    has_any(text, &["record", "cursor", "query", "interval", "collate"])
+                }
+                Body::Sql(text) | Body::Standard { text, .. } => has_any(text, &["collate"]),
+                Body::Aggregate(_) => true,
+            },
+            Object::UserType(it) => !it.form.is_enum(),
+            other => other.name() == "citext",
+        };
+        BTreeSet::from_iter(called.map(|it| it.schema)).len() > 1
+            || self.objects.values().any(is_changed)
+    }
+
     fn suits(&self, session: &Namespace) -> bool {
         let styles = self.styles_that_matter(session);
         self.visits.iter().all(|Visit { object, around }| {
@@ -200,4 +221,8 @@ fn makes_a_time(word: &str) -> bool {
     Type::from_catalog_name(word).is_some_and(is_time)
         || overloads
             .any(|it| is_timed(it.returns) && !it.parameters.iter().any(|it| is_timed(it.pattern)))
+}
+
+fn has_any(text: &str, wanted: &[&str]) -> bool {
+    parser::words(text).is_none_or(|words| words.iter().any(|it| wanted.contains(&&*it.name)))
 }

@@ -39,6 +39,9 @@ pub(super) const INTERVAL_STYLE: &str = "IntervalStyle";
 /// The settings on which a confined routine's result can depend.
 const SETTINGS: [&str; 4] = [SEARCH_PATH, TIME_ZONE, DATE_STYLE, INTERVAL_STYLE];
 
+/// A routine that an index calls itself, and the search path that it is given.
+pub(super) type Start<'a> = (Oid, Vec<&'a str>);
+
 pub(super) struct Walk<'a> {
     catalog: &'a Catalog,
     reach: Reach,
@@ -47,20 +50,20 @@ pub(super) struct Walk<'a> {
 
 impl<'a> Walk<'a> {
     /// `named` holds the routines and the types of an index's own expressions.
-    pub fn from(named: &BTreeSet<Oid>, catalog: &'a Catalog) -> Reach {
+    pub fn from(starts: &[Start<'_>], named: &BTreeSet<Oid>, catalog: &'a Catalog) -> Reach {
         let mut walk = Self {
             catalog,
             reach: Reach::default(),
             ahead: Vec::new(),
         };
-        for routine in named.iter().filter_map(|it| catalog.routine(*it)) {
+        for (routine, path) in starts {
             let around = Around {
-                path: catalog.path_for(routine).map(str::to_owned).collect(),
+                path: path.iter().copied().map(str::to_owned).collect(),
                 fixed: BTreeSet::new(),
                 definer: None,
             };
             let types = named.iter().filter(|it| catalog.routine(**it).is_none());
-            walk.add(types.copied().chain([routine.oid]), &around);
+            walk.add(types.copied().chain([*routine]), &around);
         }
         while let Some(visit) = walk.ahead.pop() {
             walk.follow(&visit);

@@ -41,7 +41,10 @@ impl Scope<'_> {
             && call.over.is_none();
         let mut arguments = self.bind_all_but_rows(written)?;
         let extension = self.extension_function(name);
-        let reading = choose(call, routines, &arguments, extension.as_deref())?;
+        let reading = match self.resolver.keeps_old_results() {
+            true => super::old_overloads::choose(call, routines, &arguments)?,
+            false => choose(call, routines, &arguments, extension.as_deref())?,
+        };
         if let Some(reading) = &reading {
             self.note_reading(call, reading, &arguments);
         }
@@ -106,7 +109,8 @@ impl Scope<'_> {
         is_listable: bool,
     ) -> Bound<Expr> {
         let (mut call, mut inputs) = (call.clone(), written.to_vec());
-        let is_distinct = matches!(call.arguments, CallArguments::Distinct(_));
+        let is_distinct = matches!(call.arguments, CallArguments::Distinct(_))
+            && !self.resolver.keeps_old_results();
         let schema = || Some("pg_catalog".to_owned());
         // Inputs are told apart as values of their parameters' types.
         for (input, pattern) in inputs.iter_mut().zip(&reading.patterns) {
@@ -186,10 +190,7 @@ impl Scope<'_> {
             let is_fitted = given.iter().all(|it| it.ty.is_some())
                 && (!given.is_empty() || self.marks_omissions);
             let operand = match reading.gathers && place + 1 == parameters.len() {
-                true => {
-                    let elements = given.into_iter().map(|it| self.convert(it, ty.scalar()));
-                    Expr::Apply(Operation::Array(ty), elements.collect::<Bound<_>>()?)
-                }
+                true => self.gathered(parameter, ty, given)?,
                 false => self.argument_bound(parameter, ty, given)?,
             };
             operands.push(match domain.is_none() || is_fitted {
@@ -274,6 +275,17 @@ impl Scope<'_> {
             ..Column::new(&parameter.name, ty)
         };
         self.assign(value, &column)
+    }
+
+    /// The array of a VARIADIC parameter. Each element is held to the domain of that, if it has one.
+    fn gathered(&mut self, parameter: &Parameter, ty: Type, given: Vec<Typed>) -> Bound<Expr> {
+        let domain = (parameter.ty.modifier()).filter(|_| !self.resolver.keeps_old_results());
+        let element = |it| match domain {
+            Some(_) => self.fit_argument(it, parameter, (ty.scalar(), domain)),
+            None => self.convert(it, ty.scalar()),
+        };
+        let elements = given.into_iter().map(element).collect::<Bound<_>>()?;
+        Ok(Expr::Apply(Operation::Array(ty), elements))
     }
 
     fn argument_bound(

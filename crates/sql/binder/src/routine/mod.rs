@@ -1,7 +1,9 @@
 //! Calls of the routines that users have defined, and the statements inside those.
 
 mod call;
+mod old_overloads;
 mod overloads;
+mod renewal;
 mod standard;
 mod template;
 mod types;
@@ -12,6 +14,7 @@ pub use self::types::{
 };
 pub use call::support_call;
 pub use overloads::rivals_of;
+pub use renewal::with_renewed_calls;
 pub use standard::{BoundBody, bind_body, bind_in_body, inputs_of, on_path, with_bindings};
 pub use template::read_templates;
 pub use variables::{Environment, VariableName};

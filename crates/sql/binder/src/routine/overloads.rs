@@ -29,7 +29,7 @@ pub(super) fn passed(routine: &Routine) -> Vec<&Parameter> {
 }
 
 impl Reading {
-    fn new(routine: Rc<Routine>, call: &Call, count: usize) -> Option<Self> {
+    pub fn new(routine: Rc<Routine>, call: &Call, count: usize) -> Option<Self> {
         let parameters = passed(&routine);
         let gathers = !call.is_variadic
             && count >= parameters.len()
@@ -69,7 +69,7 @@ impl Reading {
     }
 
     /// For each argument, the domain that its parameter is of, if any.
-    fn domains(&self) -> Vec<Option<types::Modifier>> {
+    pub fn domains(&self) -> Vec<Option<types::Modifier>> {
         let parameters = passed(&self.routine);
         self.places
             .iter()
@@ -96,7 +96,7 @@ impl Reading {
     }
 }
 
-fn domain_of(value: &Typed) -> Option<types::Modifier> {
+pub(super) fn domain_of(value: &Typed) -> Option<types::Modifier> {
     value.modifier.filter(|it| it.as_domain().is_some())
 }
 

@@ -48,8 +48,9 @@ pub fn bind_in_body(
             scope.views = Views::Running(bindings.clone());
         }),
         None => crate::bind_statement(statement, &on_path(names, search_path), inputs, &|scope| {
-            // A caller that may not use a schema is refused, and is not led to a namesake in the next.
+            // A caller that may not use a schema is not led to a namesake in the next.
             scope.resolver.enter_view();
+            scope.looked_up_by = Some(routine.owner);
             scope.made_with = Some([&mentions[..], &[routine.oid]].concat());
         }),
     }

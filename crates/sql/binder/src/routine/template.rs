@@ -13,7 +13,7 @@ use crate::{Bound, ResultColumn};
 impl Scope<'_> {
     /// A node below version 7 ignores them, and all must agree on what a stored expression gives.
     pub(super) fn may_carry_modifiers(&self) -> bool {
-        !matches!(self.clause(), Clause::Stored(_))
+        !(matches!(self.clause(), Clause::Stored(_)) || self.resolver.keeps_old_results())
             || self.resolver.cluster_version() >= base::ClusterVersion::V7
     }
 }

@@ -118,6 +118,8 @@ pub struct Scope<'a> {
     /// For a standard body that has no bindings: the objects that its names could have meant when it
     /// was made. No later routine or type takes one of its calls.
     pub made_with: Option<Vec<catalog::Oid>>,
+    /// The owner of such a body, as it runs. Its callers need no USAGE on the schemas that the owner may use.
+    pub looked_up_by: Option<catalog::Oid>,
     /// Present if the text is being bound in order to be printed.
     pub choices: Option<Box<crate::explicit::Choices>>,
     /// Whether it marks each argument that a call leaves out as [`Omitted`](types::Operation::Omitted).
@@ -151,6 +153,7 @@ impl<'a> Scope<'a> {
             budget: Budget::default(),
             views: Views::default(),
             made_with: None,
+            looked_up_by: None,
             choices: None,
             marks_omissions: false,
             gathers_inputs: false,

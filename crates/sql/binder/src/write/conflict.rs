@@ -95,19 +95,19 @@ impl Scope<'_> {
         let mut wanted = Vec::new();
         for key in keys {
             let key = self.bind(key)?;
-            wanted.push(self.settle(key)?.0);
+            wanted.push(self.settle(key)?.0.as_written());
         }
         let predicate = self.filter(predicate.as_ref())?;
         let known: Vec<_> = predicate.iter().flat_map(conjuncts).collect();
         let suits = |index: &&Index| {
-            let keys = Vec::from_iter(index.keys.iter().map(|key| key.value.unmarked()));
+            let keys = Vec::from_iter(index.keys.iter().map(|key| key.value.as_written()));
             let mut conditions = index.predicate.iter().flat_map(conjuncts);
             keys.iter().all(|key| wanted.contains(key))
                 && wanted.iter().all(|it| keys.contains(it))
                 && conditions.all(|it| {
                     known
                         .iter()
-                        .any(|known| is_same_test(known, &it.unmarked()))
+                        .any(|known| is_same_test(&known.as_written(), &it.as_written()))
                 })
         };
         let arbiters: Vec<_> = unique.filter(suits).map(|index| index.oid).collect();

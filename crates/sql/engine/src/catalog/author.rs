@@ -74,6 +74,7 @@ impl Request<'_> {
             zone: self.zone.clone(),
             dates: self.dates,
             intervals: Default::default(),
+            rules: Default::default(),
             now: self.now,
             cluster_version: self.cluster_version,
             actor: self.actor,

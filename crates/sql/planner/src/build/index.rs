@@ -114,6 +114,12 @@ pub(super) fn matched(stored: &Expr, asked: &Expr) -> Option<Vec<Expr>> {
                 stored.clone(),
             )])
         }
+        // A dump repeats the length of a domain inside a cast to it.
+        (Expr::Apply(types::Operation::Guarded(..), _), _)
+            if stored.with_plain_casts() == asked.with_plain_casts() =>
+        {
+            Some(Vec::new())
+        }
         (Expr::Apply(a, stored), Expr::Apply(b, asked))
             if a == b && stored.len() == asked.len() =>
         {

@@ -30,6 +30,8 @@ pub struct Target {
     fields: OnceCell<Arc<[Field]>>,
     /// `catalog` with open schemas, once a superuser has loaded a row of a dump.
     open_catalog: OnceCell<Rc<Catalog>>,
+    /// The position and the expression of each generated column, once a row has needed them.
+    generated: OnceCell<Vec<(usize, Expr)>>,
 }
 
 /// A row that meets the rules which it can be held to alone.
@@ -77,6 +79,7 @@ impl Target {
             is_logged: catalog.logs_changes_to(table),
             fields: OnceCell::new(),
             open_catalog: OnceCell::new(),
+            generated: OnceCell::new(),
         }
     }
 
@@ -91,6 +94,7 @@ impl Target {
             is_logged: false,
             fields: OnceCell::new(),
             open_catalog: OnceCell::new(),
+            generated: OnceCell::new(),
         }
     }
 
@@ -191,12 +195,9 @@ impl Target {
         (writer, vintage): (catalog::Oid, Vintage),
         evaluate: impl Fn(&Expr, &[Value]) -> Result<Value, SqlError>,
     ) -> Result<NewRow, SqlError> {
-        for (position, column) in self.table.columns.iter().enumerate() {
-            if let Source::Generated(expr) = &column.source
-                && !kept.contains(&position)
-            {
-                values[position] = self.catalog_for(writer, vintage).compute(expr, &values)?;
-            }
+        for (position, expr) in self.generated().iter().filter(|it| !kept.contains(&it.0)) {
+            let catalog = self.catalog_for(writer, vintage);
+            values[*position] = catalog.compute(expr, &values, catalog::Rules::Present)?;
         }
         let catalog::AdmittedRow {
             key,
@@ -209,6 +210,19 @@ impl Target {
             encoded,
             oversize_mark,
         })
+    }
+
+    fn generated(&self) -> &[(usize, Expr)] {
+        let renewed = |(at, it): (usize, &catalog::Column)| match &it.source {
+            Source::Generated(expr) => Some((
+                at,
+                binder::with_renewed_calls(expr, it.ty, &self.table, &self.catalog),
+            )),
+            _ => None,
+        };
+        let columns = self.table.columns.iter().enumerate();
+        self.generated
+            .get_or_init(|| columns.filter_map(renewed).collect())
     }
 
     /// That in which generated columns are worked out. Their routines run as their owners, and a dump

@@ -7,6 +7,7 @@ mod fold;
 mod service;
 mod subscript;
 mod transport;
+mod written;
 
 use serde::{Deserialize, Serialize};
 

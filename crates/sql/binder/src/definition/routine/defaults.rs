@@ -21,11 +21,21 @@ impl Editor<'_> {
         let (mut scope, mut outcome) = (Scope::new(&self.names, &mut inputs), Ok(()));
         scope.enter(Clause::Stored("DEFAULT expressions"));
         scope.marks_omissions = true;
+        let mut may_be_stale = false;
         self.revise_expressions(|it| {
+            may_be_stale |= old.is_some_and(|old| passes_an_old_default(it, old, routine));
             if outcome.is_ok() {
                 outcome = renew(it, routine, &mut scope);
             }
         });
+        if may_be_stale {
+            let message = format!(
+                "a stored call of \"{}\" passes an argument's old default, and keeps that value",
+                routine.name
+            );
+            let hint = "If it left that argument out, and is older than cluster version 7, create it again.";
+            (self.warnings).push(types::SqlError::new(SqlState::WARNING, message).with_hint(hint));
+        }
         outcome.and_then(|()| self.check_still_immutable())
     }
 
@@ -48,6 +58,20 @@ impl Editor<'_> {
         }
         Ok(())
     }
+}
+
+/// A call that was stored below cluster version 7 does not say whether it gave that value or left it out.
+fn passes_an_old_default(expr: &Expr, old: &Routine, new: &Routine) -> bool {
+    let Expr::Apply(operation, operands) = expr else {
+        return false;
+    };
+    let mut changed = (old.inputs().zip(new.inputs()).zip(operands))
+        .filter(|((was, is), _)| was.default != is.default);
+    (operation.routine().is_some_and(|it| it.oid == old.oid.0)
+        && changed.any(|((was, _), given)| was.default.iter().any(|it| it.0.unmarked() == *given)))
+        || operands
+            .iter()
+            .any(|it| passes_an_old_default(it, old, new))
 }
 
 fn renew(expr: &mut Expr, routine: &Routine, scope: &mut Scope<'_>) -> Bound<()> {

@@ -2,7 +2,10 @@
 //!
 //! PostgreSQL leaves such an index wrong when its function changes. Here that would strand its entries.
 
-use catalog::{Index, IndexState, Oid};
+use std::rc::Rc;
+
+use catalog::{Index, IndexState, Oid, Table};
+use types::Type;
 
 use crate::definition::editor::Editor;
 use crate::definition::index::index_mut;
@@ -41,6 +44,15 @@ impl Editor<'_> {
         }
     }
 
+    /// An index whose calls were stored below cluster version 7 is otherwise of use to no query.
+    pub fn renew_calls(&self, table: &Rc<Table>, index: &mut Index) {
+        let keys = index.keys.iter_mut().map(|it| (&mut it.value, it.ty));
+        let all = keys.chain(index.predicate.iter_mut().map(|it| (it, Type::Boolean)));
+        for (expr, ty) in all.filter(|_| self.stores_bindings()) {
+            *expr = crate::with_renewed_calls(expr, ty, table, &self.names.catalog);
+        }
+    }
+
     /// Gives each index that has new storage its [`personal_schemas`](Index::personal_schemas).
     pub fn record_personal_schemas(&mut self) {
         let (before, after) = (self.before(), self.catalog().clone());
@@ -54,6 +66,11 @@ impl Editor<'_> {
             let old = before.table(table.oid).map_or(&[][..], |it| &it.indexes);
             let is_new = |index: &&Index| old.iter().all(|it| it.id != index.id);
             for index in table.indexes_on_routines().filter(is_new) {
+                // Its reach is wanted under the present rules, which having any record gives it.
+                let index = &Index {
+                    personal_schemas: Some(Default::default()),
+                    ..index.clone()
+                };
                 let schemas = (self.stores_bindings())
                     .then(|| reaches.of(table, index).personal_schemas().clone());
                 self.change_table(table.oid, |_, table| {

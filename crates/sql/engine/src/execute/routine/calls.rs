@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use base::TableId;
-use catalog::{Actor, Catalog, Extent, Need, Needs, Oid, Permit, Privileges, Use};
+use catalog::{Actor, Catalog, Extent, Need, Needs, Oid, Permit, Privileges, Rules, Use};
 use planner::PlanContext;
 use types::{SqlError, SqlState};
 
@@ -27,6 +27,7 @@ pub struct Calls {
     is_transaction_new: Cell<bool>,
     /// See [`confined`](super::confined).
     are_confined: Cell<bool>,
+    rules: Cell<Rules>,
     cursors: RefCell<BTreeMap<Rc<str>, Rc<RefCell<Cursor>>>>,
     unnamed_cursors: Cell<u64>,
     /// What all the rows that they hold take together.
@@ -104,6 +105,7 @@ impl Calls {
             is_alone: _,
             is_transaction_new: _,
             are_confined: _,
+            rules: _,
         } = self;
         let reopen = |it: &SavedCursor| {
             it.cursor.borrow_mut().go_back_to(&it.place);
@@ -118,8 +120,13 @@ impl Calls {
         self.is_transaction_new.replace(is_new)
     }
 
-    pub(super) fn confine(&self) {
+    pub(super) fn confine(&self, rules: Rules) {
         self.are_confined.set(true);
+        self.rules.set(rules);
+    }
+
+    pub fn rules(&self) -> Rules {
+        self.rules.get()
     }
 
     pub fn are_confined(&self) -> bool {

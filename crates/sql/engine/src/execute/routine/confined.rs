@@ -9,7 +9,7 @@
 
 use std::rc::{Rc, Weak};
 
-use catalog::{Catalog, Database, Interpreter, Oid, Routine};
+use catalog::{Catalog, Database, Interpreter, Oid, Routine, Rules};
 use planner::{Plan, PlanContext};
 use types::{Columns, Operation, Service, SqlError, SqlState, Type, Value};
 
@@ -24,18 +24,23 @@ struct Confined<'a> {
     catalog: &'a Rc<Catalog>,
     row: &'a [Value],
     /// Its session answers for the expression's other services, which a domain's check may have brought.
-    outermost: &'a Routine,
+    outermost: &'a Rc<Routine>,
+    /// All that the expression calls.
+    routines: &'a [&'a Rc<Routine>],
+    rules: Rules,
 }
 
 impl Executor {
     pub(crate) fn interpreter(executor: Weak<Self>) -> Interpreter {
-        Interpreter(Rc::new(move |catalog, expr, row| {
+        Interpreter(Rc::new(move |catalog, expr, row, rules| {
             let routines = catalog.routines_in(expr);
             let row = Confined {
                 executor: &executor.upgrade().expect("it is running the statement"),
                 catalog,
                 row,
                 outermost: routines.first().ok_or_else(gone)?,
+                routines: &routines,
+                rules,
             };
             expr.evaluate(&row, &[])
         }))
@@ -71,15 +76,19 @@ impl Columns for Confined<'_> {
 }
 
 impl Confined<'_> {
-    fn session_for(&self, routine: &Routine) -> Result<SessionState, SqlError> {
+    fn session_for(&self, routine: &Rc<Routine>) -> Result<SessionState, SqlError> {
         let (catalog, cluster) = (self.catalog, self.catalog.cluster());
         let owner = cluster.role(routine.owner).ok_or_else(gone)?;
         let database = Database::clone(cluster.database(catalog.database()).ok_or_else(gone)?);
-        let path = Vec::from_iter(catalog.path_for(routine).map(types::identifier::quote));
+        let path = match self.rules {
+            Rules::Present => catalog.path_for(&[routine]),
+            Rules::Version6 => catalog.path_for(self.routines),
+        };
+        let path = Vec::from_iter(path.into_iter().map(types::identifier::quote));
         let path = [("search_path".to_owned(), path.join(", "))];
         let variables = Variables::log_in(owner, &path, &[], catalog)?;
         let session_state = SessionState::new(self.executor, owner.clone(), database, variables);
-        session_state.calls.confine();
+        session_state.calls.confine(self.rules);
         Ok(session_state)
     }
 }

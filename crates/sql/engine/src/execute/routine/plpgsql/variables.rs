@@ -121,7 +121,8 @@ impl Interpreter<'_, '_> {
     /// The fields of a `record` keep the modifiers and domains of what it has just been given.
     fn keep_modifiers(&mut self, slot: Slot, modifiers: Option<FieldModifiers>) {
         let Variable { ty, value, .. } = &mut self.variables[slot];
-        if ty.fields.is_some() && !value.is_null() {
+        let is_kept = self.nest.session_state.calls.rules() == catalog::Rules::Present;
+        if is_kept && ty.fields.is_some() && !value.is_null() {
             ty.field_modifiers = modifiers;
         }
     }

@@ -3,6 +3,8 @@
 //! Wide replies wait apart, and go one at a time between the other frames. So however many want a
 //! wide row, the rest wait for one copy of it at most, and are never refused on its account. While
 //! more wait, each is followed by a rest, so that the peer's thread has time for its other work.
+//!
+//! A frame bears the generation in which its parcels were queued, so none gets past a fence by waiting here.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
@@ -10,12 +12,12 @@ use std::io;
 use std::time::Duration;
 
 use base::network::Outgoing;
-use base::{Instant, Limits, Phase, SharedCell, Signal};
+use base::{Generation, Instant, Limits, Phase, SharedCell, Signal};
 use futures_lite::future::or;
 
-use crate::CallError;
 use crate::frame::{self, Body, HEADER_BYTES, Label};
 use crate::wire::Endpoint;
+use crate::{CallError, LatestGeneration};
 
 /// A frame takes no more parcels once it is this fraction of the largest: 256 KiB.
 pub const FULL_FRAMES_IN_LARGEST: usize = 256;
@@ -31,10 +33,11 @@ pub const WIDE_BYTES: usize = 2 << 20;
 
 pub struct Outbox {
     limits: Limits,
-    frames: SharedCell<VecDeque<Vec<u8>>>,
+    generation: LatestGeneration,
+    frames: SharedCell<VecDeque<(Generation, Vec<u8>)>>,
     queued_bytes: Cell<usize>,
     /// Each is a frame of its own.
-    wide_replies: SharedCell<VecDeque<Vec<u8>>>,
+    wide_replies: SharedCell<VecDeque<(Generation, Vec<u8>)>>,
     /// The least time between two frames that carry relayed parcels. It takes the place of any other pacing.
     spacing: Cell<Duration>,
     filled: Signal,
@@ -42,9 +45,10 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(limits: Limits) -> Self {
+    pub fn new(limits: Limits, generation: LatestGeneration) -> Self {
         Self {
             limits,
+            generation,
             frames: SharedCell::default(),
             queued_bytes: Cell::default(),
             wide_replies: SharedCell::default(),
@@ -60,12 +64,16 @@ impl Outbox {
         }
         let mut frames = self.frames.borrow_mut();
         let full_bytes = self.limits.frame_bytes / FULL_FRAMES_IN_LARGEST;
-        if frames.back().is_none_or(|f| f.len() >= full_bytes) {
+        let generation = self.generation.get();
+        if frames
+            .back()
+            .is_none_or(|(of, frame)| *of != generation || frame.len() >= full_bytes)
+        {
             let mut frame = Vec::with_capacity(NEW_FRAME_BYTES);
             frame.resize(HEADER_BYTES, 0);
-            frames.push_back(frame);
+            frames.push_back((generation, frame));
         }
-        let frame = frames.back_mut().expect("there is a frame with room");
+        let (_, frame) = frames.back_mut().expect("there is a frame with room");
         let before = frame.len();
         frame::append(frame, label, body);
         // Whether a parcel fits must not depend on what happens to be ahead of it.
@@ -78,11 +86,11 @@ impl Outbox {
             let earlier = frame[..before].to_vec();
             let mut wide = std::mem::replace(frame, earlier);
             let mut queue = self.wide_replies.borrow_mut();
-            if queue.iter().map(Vec::len).sum::<usize>() > MAX_QUEUED_BYTES {
+            if queue.iter().map(|it| it.1.len()).sum::<usize>() > MAX_QUEUED_BYTES {
                 return Err(CallError::Overloaded);
             }
             wide.drain(HEADER_BYTES..before);
-            queue.push_back(wide);
+            queue.push_back((generation, wide));
         } else {
             self.queued_bytes.update(|sum| sum + frame.len() - before);
         }
@@ -130,8 +138,8 @@ impl Outbox {
             }
             last_sent = host.now();
             host.end_of_turn(Phase::Send).await;
-            for mut frame in self.frames.take() {
-                endpoint.seal(&mut frame);
+            for (generation, mut frame) in self.frames.take() {
+                endpoint.seal(&mut frame, generation);
                 connection.send(&frame).await?;
                 let sent = frame.len() - HEADER_BYTES;
                 self.queued_bytes.update(|sum| sum - sent);
@@ -140,9 +148,9 @@ impl Outbox {
             rests_until.take_if(|end| host.now() >= *end);
             let is_due = |_: &mut _| rests_until.is_none();
             let wide = self.wide_replies.borrow_mut().pop_front_if(is_due);
-            if let Some(mut frame) = wide {
+            if let Some((generation, mut frame)) = wide {
                 let began = host.now();
-                endpoint.seal(&mut frame);
+                endpoint.seal(&mut frame, generation);
                 connection.send(&frame).await?;
                 let (now, is_crowded) = (host.now(), !self.wide_replies.borrow().is_empty());
                 rests_until = is_crowded.then(|| now + (2 * (now - began)).min(MAX_REST));
@@ -158,12 +166,15 @@ mod tests {
 
     #[test]
     fn wide_replies_neither_crowd_out_nor_go_ahead_of_a_small_one() {
-        let (outbox, wide) = (Outbox::new(Limits::default()), vec![0; 15 << 20]);
+        let (outbox, wide) = (
+            Outbox::new(Limits::default(), LatestGeneration::default()),
+            vec![0; 15 << 20],
+        );
         let is_taken = |id: &u64| outbox.push(Label::Reply(*id), &Verbatim(&wide)).is_ok();
         assert_eq!((1..20).filter(is_taken).count(), 9);
         assert_eq!(outbox.push(Label::Reply(20), &()), Ok(()));
-        let labels = |mut frame: Vec<u8>| {
-            frame::seal(&mut frame, None, base::Generation(0));
+        let labels = |(generation, mut frame): (_, Vec<u8>)| {
+            frame::seal(&mut frame, None, generation);
             Vec::from_iter(frame::labels(&frame))
         };
         let first = Vec::from_iter(outbox.frames.take().into_iter().flat_map(labels));

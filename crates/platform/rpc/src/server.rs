@@ -243,7 +243,7 @@ impl Server {
     async fn converse(self, connection: Connection) {
         let endpoint = self.links.endpoint();
         let peer = Rc::new(Peer {
-            outbox: Outbox::new(endpoint.host.limits()),
+            outbox: Outbox::new(endpoint.host.limits(), endpoint.generation.clone()),
             key: connection.incoming.peer_key(),
             cancellable: SharedCell::default(),
         });

@@ -61,8 +61,8 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
-    pub fn seal(&self, frame: &mut [u8]) {
-        frame::seal(frame, self.cluster.get(), self.generation.get());
+    pub fn seal(&self, frame: &mut [u8], generation: base::Generation) {
+        frame::seal(frame, self.cluster.get(), generation);
     }
 
     pub fn note_generation(&self, parcels: &Parcels) {
@@ -150,7 +150,7 @@ impl Wire {
         pacer: Option<Rc<Pacer>>,
     ) -> Self {
         Self(Rc::new(State {
-            outbox: Outbox::new(endpoint.host.limits()),
+            outbox: Outbox::new(endpoint.host.limits(), endpoint.generation.clone()),
             endpoint: endpoint.clone(),
             pacer,
             address: to.clone(),

@@ -360,3 +360,19 @@ fn only_so_many_bytes_wait_to_be_decoded_off_the_thread() {
         assert_eq!(link.call(&riddle, 60 * SECOND).await, Ok(()));
     });
 }
+
+#[test]
+fn a_parcel_that_was_queued_before_a_fence_does_not_pass_it() {
+    tell(async |peers, _| {
+        let (fenced, fence) = (peers.sim.machine("fenced"), base::Generation(1));
+        let [own, theirs] = [&peers.caller, &fenced].map(|it| Links::new(&it.host()));
+        theirs.generation().enter(fence);
+        let server = Server::listen(&theirs, &fenced.address()).unwrap();
+        server.serve(|Echo(number)| async move { number });
+        let link = own.to(&fenced.address());
+        let early = link.call(&Echo(1), SECOND);
+        own.generation().enter(fence);
+        let late = link.call(&Echo(2), SECOND);
+        assert_eq!(zip(early, late).await, (Err(CallError::NotServed), Ok(2)));
+    });
+}

@@ -28,8 +28,10 @@ use crate::{Config, Front, StartError, cutoff, oracle_membership, stop};
 #[derive(Clone)]
 pub struct Node {
     host: Host,
+    links: Links,
     /// An oracle's.
     replicas: Option<Replicas>,
+    map_replica: Option<MapReplica>,
     cores: Option<Cores>,
     id: NodeId,
     reporter: Reporter,
@@ -70,7 +72,20 @@ impl Node {
         }
     }
 
-    /// Passes on the node's work, for a bounded time. The caller then ends the process.
+    /// Winds down, and meanwhile leaves the shards fit for a cold copy. The caller then ends the process.
+    pub async fn stop(&self) {
+        let resolving = async {
+            let own = (&self.host, &self.links);
+            if let Some(map) = self.map_replica.as_ref().and_then(MapReplica::applied_map) {
+                stop::resolve_last_commits(own, &map, |_| true).await;
+            } else if let Some(map) = self.map().filter(|_| self.cores.is_some()) {
+                stop::resolve_last_commits(own, &map, |it| it.is_held_by(self.id)).await;
+            }
+        };
+        futures_util::future::join(resolving, self.wind_down()).await;
+    }
+
+    /// Passes on the node's work, for a bounded time.
     pub async fn wind_down(&self) {
         if let Some(replicas) = &self.replicas {
             stop::hand_over(&self.host, replicas).await;
@@ -212,6 +227,7 @@ impl Assembly {
         let node = Node {
             notary: Some(notary.clone()),
             replicas: Some(replicas.clone()),
+            map_replica: Some(map_replica.clone()),
             ..self.clone().started(id, Some(Rc::new(replicas.clone())))
         };
         self.host.clone().spawn(async move {
@@ -488,7 +504,9 @@ impl Assembly {
         self.reporter.started(holdings);
         Node {
             host: self.host,
+            links: self.links.clone(),
             replicas: None,
+            map_replica: None,
             cores: None,
             id,
             reporter: self.reporter,

@@ -107,6 +107,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::DrawsOfSequence => oracle::fuzz::DRAWS_OF_SEQUENCE,
         Method::Incarnation => Bodies::request::<map::AskIncarnation>(),
         Method::Reincarnate => Bodies::request::<map::Reincarnate>(),
+        Method::AskToResolve => Bodies::request::<shard::AskToResolve>(),
         Method::Discards => Bodies::request::<shard::AskDiscards>(),
         Method::UnconfirmedTimestamps => oracle::fuzz::UNCONFIRMED_TIMESTAMPS,
         Method::Second => oracle::fuzz::SECOND,

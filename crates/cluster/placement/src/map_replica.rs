@@ -137,6 +137,10 @@ impl MapReplica {
         Vec::from_iter(addresses.take(MAX_WITNESSES).chain(listed))
     }
 
+    pub fn applied_map(&self) -> Option<Rc<ClusterMap>> {
+        self.0.map().ok()
+    }
+
     /// Waits for this replica to apply a version of which `holds` is true.
     pub async fn map_when(&self, holds: impl Fn(&ClusterMap) -> bool) -> Rc<ClusterMap> {
         let found = || self.0.map().ok().filter(|map| holds(map));

@@ -1,7 +1,8 @@
 //! Folders are copied while all is stopped, and put back after the cluster has gone on.
 
 use base::ShardId;
-use node::{InitOptions, RecoverError, SplitOrder, Spread};
+use futures_util::future::join_all;
+use node::{InitOptions, Node, RecoverError, SplitOrder, Spread};
 use rpc::{Label, Method};
 use simhost::{DiskImage, Fate, Stream};
 use workload::connection::Connection;
@@ -666,5 +667,48 @@ fn an_idle_coordinator_that_the_restored_oracles_never_knew_joins_again() {
         let other = cluster.launch("coordinator-1", cluster.config("coordinator-1"));
         let map = other.await.unwrap().map().unwrap();
         assert!(map.nodes().iter().any(|it| it.name == "coordinator-2"));
+    });
+}
+
+#[test]
+fn the_data_folders_alone_have_every_commit_from_before_a_gentle_stop_in_any_order() {
+    tell_catching(&["stop-with-commits-unresolved"], async |cluster| {
+        fill(cluster).await;
+        let names = [ORACLES, DATA].concat();
+        let launch = |name: &&str| cluster.launch(name, cluster.config(name));
+        let mut nodes = Vec::from_iter(
+            join_all(names.iter().map(launch))
+                .await
+                .into_iter()
+                .map(Result::unwrap),
+        );
+        count(cluster).await;
+        // The shards that the last commit does not touch have fallen idle.
+        cluster.sim.sleep(A_WHILE).await;
+        run(
+            &mut cluster.connect().await,
+            "UPDATE t SET n = n + 1 WHERE id = 1",
+        )
+        .await;
+        let seed = cluster.sim.seed() as usize;
+        nodes.rotate_left(seed % 2 * ORACLES.len());
+        let names = names.iter().cycle().skip(seed % 2 * ORACLES.len());
+        let stop = async |(node, name): &(Node, &&str)| {
+            let node = node.clone();
+            cluster
+                .machine(name)
+                .run(async move { node.stop().await })
+                .await;
+            cluster.crash(&[name]);
+        };
+        for together in Vec::from_iter(nodes.into_iter().zip(names)).chunks([1, 3, 6][seed % 3]) {
+            join_all(together.iter().map(&stop)).await;
+        }
+        let copies = Copies::of_running(cluster, &DATA);
+        cluster.start(&[ORACLES, DATA].concat());
+        add_to_every_row(cluster).await;
+        copies.put_back(cluster).await;
+        recover(cluster).await;
+        assert_eq!(count(cluster).await, [20, 21]);
     });
 }

@@ -95,6 +95,7 @@ pub enum Method {
     ReadNewest = 100,
     Meet = 148,
     Retrace = 149,
+    AskToResolve = 161,
 
     // To the oracle nodes.
     LogDecisions = 50,
@@ -153,6 +154,7 @@ impl Method {
             | Self::Muster
             | Self::Meet
             | Self::Retrace
+            | Self::AskToResolve
             | Self::Precede
             | Self::TestLocks
             | Self::Allot

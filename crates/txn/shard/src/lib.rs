@@ -57,7 +57,7 @@ use std::time::Duration;
 pub use deadlock::serve_deadlock_detector;
 pub use mvcc::versions::{Version, Versions};
 pub use reliance::{primaries_met, reliance_of, resolved_in_logs};
-pub use resolved::{AskDiscards, Bookmark, Discard, DiscardPage, Fate};
+pub use resolved::{AskDiscards, AskToResolve, Bookmark, Discard, DiscardPage, Fate};
 pub use shards::{Shards, forced_recovery_commands};
 
 #[derive(Clone, Debug)]

@@ -103,6 +103,7 @@ impl Shards {
         };
         shards.listen(server);
         shards.serve_discards(server);
+        shards.serve_requests_to_resolve(server);
         shards.serve_changes(server);
         let this = shards.clone();
         host.spawn(resolved::publish(shards.node.clone(), move || {

@@ -17,9 +17,11 @@ mod export;
 mod extents;
 mod outcomes;
 mod publish;
+mod request;
 mod rollback;
 pub(crate) mod walk;
 
 pub use export::{AskDiscards, Bookmark, Discard, DiscardPage, Fate};
 pub(crate) use outcomes::LostOutcome;
 pub(crate) use publish::{Spreading, publish};
+pub use request::AskToResolve;

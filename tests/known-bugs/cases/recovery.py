@@ -10,7 +10,7 @@ import time
 
 import psycopg
 from rig import case, expect
-from steps import answer, bank, launcher, must, until
+from steps import another_cluster, answer, bank, launcher, must, sql, until
 
 
 # While the file that SLOW_DISK names exists, table files are read at 50 MB a second, as from a modest disk that nothing caches.
@@ -246,9 +246,18 @@ def put_data_folders_back(db, *, idle_seconds):
 
 @case("lost", control=False, coordinators=1)
 def the_folders_of_stopped_data_nodes_bring_back_their_last_commits(db):
-    """Commits of the last quarter second before a gentle stop are discarded, though the copy has them whole.
-
-    `common_moment` (crates/node/src/admin/recover/moment.rs) goes back to the least resolved timestamp. `publish` (crates/txn/shard/src/resolved/publish.rs)
-    logs one only every 250 ms, and a node that stops logs no last one. `recover` does state the time, and writes the rows to its file.
-    """
+    """Nodes that stop gently first have every commit resolved, so `recover` keeps all that the copy has."""
     put_data_folders_back(db, idle_seconds=0)
+
+
+@case("promise", control=False, data_nodes=5, coordinators=1)
+def a_restore_that_recover_discarded_can_be_run_again(db):
+    """The cluster is fresh again, though its counter of OIDs stays where the first restore put it."""
+    place = db.folder.parent / "backup"
+    with another_cluster(db) as old:
+        sql(old, "CREATE TABLE t AS SELECT generate_series(1, 1000) id")
+        must(old.command("backup", "--to", place))
+    with discarded(db):
+        must(db.command("restore", "--from", place))
+    must(db.command("restore", "--from", place))
+    expect(insist(db, "SELECT count(*) FROM t") == [(1000,)], "rows are missing")

@@ -54,6 +54,13 @@ impl Coordinator {
         }
     }
 
+    /// The lowest number that it has given under cluster version 7, if the oracle has that on record.
+    pub async fn lowest_given(&self, counter: &Counter) -> Result<Option<i64>, TxnError> {
+        let draw = self.0.oracle.latest_draw(&counter.key, None).await?;
+        let row = draw.and_then(|it| types::sequence::CounterRow::decode(&it.row).ok());
+        Ok(row.and_then(|it| it.given).map(|[lowest, _]| lowest))
+    }
+
     pub async fn set_position(&self, counter: Counter, to: Position) -> Result<(), TxnError> {
         let now = self.0.oracle.now().await?;
         let motion = Motion::Jump(to, now.timestamp);

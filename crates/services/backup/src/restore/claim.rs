@@ -45,7 +45,7 @@ impl<'a> Claim<'a> {
         let stake = async || {
             let mut txn = coordinator.begin().await?;
             let (backup, moment) = (contents.manifest.rows.name, contents.moment);
-            let oids = Image::oid_counter();
+            let past_the_backup = (contents.last_oid / OID_GAP + 2).saturating_mul(OID_GAP);
             let first_oid = match lock(&mut txn, Mode::Update).await? {
                 Some(it) if it.is_finished => return Err(Error::Restored),
                 Some(it)
@@ -56,10 +56,8 @@ impl<'a> Claim<'a> {
                     it.first_oid
                 }
                 Some(_) => return Err(Error::OtherRestore),
-                None if coordinator.position_of(oids.clone()).await? != oids.progression.origin => {
-                    return Err(Error::NotFresh);
-                }
-                None => (contents.last_oid / OID_GAP + 2).saturating_mul(OID_GAP),
+                None if has_given_no_oid_below(job, past_the_backup).await? => past_the_backup,
+                None => return Err(Error::NotFresh),
             };
             check_nothing_is_defined(job).await?;
             let record = Record {
@@ -176,6 +174,19 @@ impl Job<'_> {
         };
         self.insist(begin).await
     }
+}
+
+/// A recovery may have discarded an earlier restore with its claim, but takes no counter back.
+async fn has_given_no_oid_below(job: &Job<'_>, first_oid: i64) -> Result<bool, Error> {
+    let (coordinator, oids) = (&job.cluster.coordinator, Image::oid_counter());
+    let is_a_restores = |lowest| lowest >= first_oid && lowest % OID_GAP == 0;
+    Ok(
+        coordinator.position_of(oids.clone()).await? == oids.progression.origin
+            || coordinator
+                .lowest_given(&oids)
+                .await?
+                .is_some_and(is_a_restores),
+    )
 }
 
 async fn check_nothing_is_defined(job: &Job<'_>) -> Result<(), Error> {

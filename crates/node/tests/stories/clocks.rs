@@ -92,3 +92,23 @@ fn the_leap_of_an_oracle_that_restarts_and_is_recovered_ages_no_snapshot() {
         assert_eq!(integers(&mut connection, COUNT).await, [20, 20]);
     });
 }
+
+#[test]
+fn clocks_that_are_set_forward_while_the_oracles_restart_age_no_snapshot() {
+    const MINUTE: Duration = Duration::from_secs(60);
+    tell_catching(&["witness-no-leap"], async |cluster| {
+        fill(cluster).await;
+        let mut connection = cluster.connect().await;
+        let [snapshot] = integers(&mut connection, "SELECT ledgerline.now()").await;
+        cluster.crash(&ORACLES);
+        for name in ORACLES {
+            cluster.machine(name).set_wall_clock_forward(10 * MINUTE);
+        }
+        cluster.start(&ORACLES);
+        add_to_every_row(cluster).await;
+        cluster.sim.sleep(MINUTE).await;
+
+        let read = format!("BEGIN; SET TRANSACTION SNAPSHOT '{snapshot}'; SELECT count(*) FROM t");
+        assert_eq!(integers(&mut cluster.connect().await, &read).await, [20]);
+    });
+}

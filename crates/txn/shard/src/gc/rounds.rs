@@ -6,8 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{SlotRange, Timestamp};
-use oracle::Ticket;
+use oracle::{Stamp, Ticket};
 
+use super::leaps::Witness;
 use super::named_holds::NamedHolds;
 use super::safe_point::{GetSafePoint, SafePoint};
 use super::tickets::TicketBounds;
@@ -22,6 +23,7 @@ pub async fn go_round(node: Rc<DataNode>, replicas: impl Fn() -> Vec<Rc<Replica>
     let (mut news, mut reached, mut has_changed) =
         (GetSafePoint::default(), Bounds::default(), true);
     let (mut forgotten, holds) = (Timestamp::ZERO, NamedHolds::default());
+    let mut witness = Witness::default();
     // A recovery picks its moment by the history that is there. The node restarts afterwards.
     while !node.bulletin.is_fenced() {
         // Looked at first, so that the timestamp is above all that has changed.
@@ -42,6 +44,7 @@ pub async fn go_round(node: Rc<DataNode>, replicas: impl Fn() -> Vec<Rc<Replica>
         news.is_disk_filling = node.bulletin.is_disk_filling();
 
         let answers = ask_safe_point_services(&node, &news).await;
+        let answers = tell_of_any_leap(&node, &mut witness, answers).await;
         (answers.iter()).for_each(|answer| node.bulletin.want(answer.goal));
         if let Some(bounds) = allowed(&node, &answers, &holds, reached, &replicas()).await {
             reached = bounds;
@@ -139,6 +142,32 @@ async fn ask_safe_point_services(node: &DataNode, news: &GetSafePoint) -> Vec<Sa
         answers.extend(call.await);
     }
     answers
+}
+
+/// A safe-point service that has just started may have missed a leap. If so, returns better `answers`.
+async fn tell_of_any_leap(
+    node: &DataNode,
+    witness: &mut Witness,
+    answers: Vec<SafePoint>,
+) -> Vec<SafePoint> {
+    let latest = answers.iter().max_by_key(|it| it.now.timestamp);
+    let unleapt =
+        latest.and_then(|it| witness.note(it.now.timestamp, node.host.now(), it.repeat_after));
+    let Some(timestamp) = unleapt.filter(|_| answers.iter().any(|it| it.bounds.is_none())) else {
+        return answers;
+    };
+    let now = Stamp {
+        timestamp,
+        ..Stamp::default()
+    };
+    ask_safe_point_services(
+        node,
+        &GetSafePoint {
+            now,
+            ..GetSafePoint::default()
+        },
+    )
+    .await
 }
 
 /// Either safe-point service may have heard of a snapshot that the other has not. Both watermarks are true.

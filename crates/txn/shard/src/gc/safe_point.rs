@@ -32,7 +32,8 @@ const MAX_HOLDERS: usize = 1 << 16;
 pub struct GetSafePoint {
     /// The latest that it has taken. It takes none while it has nothing to reclaim.
     pub now: Stamp,
-    /// All that it has to reclaim will have become garbage once the bounds reach this.
+    /// All that it has to reclaim will have become garbage once the bounds reach this. If it is zero,
+    /// `now` says where timestamps would be but for a leap.
     pub goal: Timestamp,
     /// For each replica, the time below which nothing is prepared in its slots, or ever will be.
     pub settled: Vec<(SlotRange, Timestamp)>,
@@ -149,6 +150,12 @@ impl SafePointService {
         };
         self.now = cmp::max_by_key(self.now, now, |stamp| stamp.timestamp);
         (self.leaps).note(now.timestamp, at, wall, self.settings.round() / 2);
+        if goal == Timestamp::ZERO
+            && now.timestamp > Timestamp::ZERO
+            && self.rounds < LISTENING_ROUNDS
+        {
+            self.leaps.note_witnessed(now.timestamp, at);
+        }
         let was_quiet = Timestamp::ZERO < self.goal && self.goal <= self.resolved.reached;
         if was_quiet && !base::planted!("count-a-quiet-spell-against-a-voter") {
             self.busy_since = self.busy_since.max(goal);

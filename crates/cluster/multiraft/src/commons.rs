@@ -29,6 +29,7 @@ pub struct Commons {
     sites: Mutex<BTreeMap<NodeId, Site>>,
     is_cut_off: AtomicBool,
     is_damaged: AtomicBool,
+    is_out_of_room: AtomicBool,
     is_slow: AtomicBool,
     slowness: Mutex<Option<Sickness>>,
     boards: Mutex<Vec<Arc<Mutex<Board>>>>,
@@ -77,6 +78,7 @@ impl Commons {
             sites: Mutex::default(),
             is_cut_off: AtomicBool::default(),
             is_damaged: AtomicBool::default(),
+            is_out_of_room: AtomicBool::default(),
             is_slow: AtomicBool::default(),
             slowness: Mutex::default(),
             boards: Mutex::default(),
@@ -112,6 +114,21 @@ impl Commons {
         self.is_damaged.store(is_damaged, Relaxed);
     }
 
+    /// Says whether its replicas should take no more entries, and avoid leading, so that its disk does not fill.
+    pub fn set_out_of_room(&self, is_out: bool) {
+        match (self.is_out_of_room.swap(is_out, Relaxed), is_out) {
+            (false, true) => {
+                tracing::warn!("the disk is all but full, so this node's replicas wait for room")
+            }
+            (true, false) => tracing::info!("this node's replicas take entries again"),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn is_out_of_room(&self) -> bool {
+        self.is_out_of_room.load(Relaxed)
+    }
+
     /// Why this node avoids leading, if it does.
     pub fn sickness(&self) -> Option<Sickness> {
         match self.is_cut_off.load(Relaxed) {
@@ -129,7 +146,10 @@ impl Commons {
     }
 
     pub(crate) fn is_sick(&self) -> bool {
-        self.is_cut_off.load(Relaxed) || self.is_slow.load(Relaxed) || self.is_damaged.load(Relaxed)
+        self.is_cut_off.load(Relaxed)
+            || self.is_slow.load(Relaxed)
+            || self.is_damaged.load(Relaxed)
+            || self.is_out_of_room()
     }
 
     pub(crate) fn set_slowness(&self, slowness: Option<Sickness>) {

@@ -285,8 +285,23 @@ impl Reporter {
         if let Some(medium) = self.0.medium.get() {
             report.add_state_of(&**medium);
             self.bulletin().note_disk(report.headroom());
+            if let Some(commons) = self
+                .commons()
+                .filter(|_| report.profile.role == crate::Role::Data)
+            {
+                commons.set_out_of_room(self.is_alone_out_of_room(&**medium));
+            }
         }
         report
+    }
+
+    /// Once the cluster is full, every replica is needed for the drops and rollbacks that make room. Claims
+    /// do not count here, since only further entries could release them.
+    fn is_alone_out_of_room(&self, medium: &dyn storage::Medium) -> bool {
+        let floor_bytes = storage::Floor::Last.bytes(medium.account().reserve_bytes()) / 2;
+        (medium.space_once_flushed()).is_some_and(|it| it.free_bytes < floor_bytes)
+            && self.bulletin().cluster_room() < crate::Room::Full
+            && !base::planted!("follow-until-the-disk-is-full")
     }
 
     pub fn commons(&self) -> Option<&Commons> {

@@ -126,6 +126,7 @@ impl Group {
                 is_sequence(*after, entries, term)
                     && entries.iter().all(is_sound)
                     && self.has_room_for_entries()
+                    && !self.context.commons.is_out_of_room()
             }
             Message::Appended { index } => *index <= log.last_index(),
             Message::Rejected { index, hint } => hint.index.max(*index) <= log.last_index(),

@@ -5,8 +5,9 @@ use std::time::Duration;
 use node::{Objection, SpareError, SplitError, SplitOrder, Spread, UpgradeError, VouchError};
 use simhost::DiskImage;
 
-use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, everyone, tell, tell_catching};
-use crate::last_copy::{add_to_every_row, count, fill};
+use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, Recover, everyone, tell, tell_catching};
+use crate::last_copy::{RESOLVING, add_to_every_row, count, fill};
+use crate::whole_books::fill_two_shards;
 
 async fn demote(cluster: &Cluster<'_>, name: &str) {
     cluster.machine(name).pause();
@@ -139,5 +140,35 @@ fn no_command_denies_what_exists_while_the_map_has_no_leader() {
             ),
             "{word:?}"
         );
+    });
+}
+
+#[test]
+fn a_word_that_was_given_while_the_demoted_was_down_does_not_reinstate_it_later() {
+    tell_catching(&["keep-an-unused-word"], async |cluster| {
+        fill(cluster).await;
+        demote(cluster, "oracle-3").await;
+        cluster.crash(&["oracle-1", "data-1"]);
+        cluster.settled().await;
+        let _still_waiting = cluster.admin().vouch("oracle-2").await;
+        cluster.settled().await;
+        cluster.machine("oracle-3").resume();
+        assert_eq!(cluster.settled().await.oracle.leader, None);
+        cluster.admin().vouch_for_all().await.unwrap();
+        assert_eq!(count(cluster).await, [20, 40]);
+    });
+}
+
+#[test]
+fn recover_ends_though_one_shard_waits_for_a_voter_and_another_has_only_its_last_copy() {
+    tell(async |cluster| {
+        let [lost, stuck] = fill_two_shards(cluster).await;
+        demote(cluster, stuck[2]).await;
+        cluster.sim.sleep(RESOLVING).await;
+        cluster.crash(&[ORACLES[0], stuck[0], lost[0], lost[1]]);
+        cluster.machine(stuck[2]).resume();
+        cluster.settled().await;
+        cluster.admin().go_back(|_| true).await.unwrap();
+        assert_eq!(count(cluster).await, [20, 40]);
     });
 }

@@ -12,6 +12,7 @@ use base::{NodeId, Term};
 use raft::{CAMPAIGN_PRE_ELECTION, CAMPAIGN_TRANSFER, INVALID_ID, StateRole};
 
 use super::Group;
+use super::reinstate::Reinstatement;
 use crate::message::Position;
 
 /// For this long after hearing from its leader, a follower ignores candidates.
@@ -56,9 +57,10 @@ impl Group {
         self.raft.election_elapsed += 1;
         self.ambition.leaderless_ticks = self.ambition.leaderless_ticks.saturating_add(1);
         self.tick_suspicion();
+        self.drop_unusable_word();
         if self.reinstatement.is_registered() {
             base::rare!("replica: a candidate counts a demoted member");
-            self.reinstate();
+            self.reinstate(Reinstatement::Allowed);
             self.hurry();
             self.stand(CAMPAIGN_PRE_ELECTION);
         }

@@ -13,7 +13,8 @@
 //! ```
 //!
 //! A log that has got past the candidacy shows who the voters are, so nothing is ever struck off.
-//! If the register cannot be written, an operator's word that A is gone takes its place.
+//! If the register cannot be written, an operator's word that A is gone takes its place. That word is of
+//! the present, so it lapses while the demoted are away too.
 
 use std::sync::Arc;
 
@@ -40,11 +41,13 @@ pub enum Reinstatement {
     Registering(Arc<Errand>),
     /// `raft` counts the demoted, until there is a leader or another configuration.
     Allowed,
+    /// The same, on an operator's word and with nothing on the register.
+    VouchedFor,
 }
 
 impl Reinstatement {
     pub fn is_allowed(&self) -> bool {
-        matches!(self, Self::Allowed)
+        matches!(self, Self::Allowed | Self::VouchedFor)
     }
 
     pub fn is_registered(&self) -> bool {
@@ -96,11 +99,33 @@ impl Group {
         }
     }
 
-    /// The candidacy is registered, or an operator has given the word.
-    pub(super) fn reinstate(&mut self) {
+    /// Counts the demoted, on these `grounds`.
+    pub(super) fn reinstate(&mut self, grounds: Reinstatement) {
         if let Some(reinstated) = self.own_reinstatement() {
             self.count_votes_of(&reinstated);
-            self.reinstatement = Reinstatement::Allowed;
+            self.reinstatement = grounds;
+        }
+    }
+
+    pub(super) fn reinstate_on_a_word(&mut self) {
+        if !self.reinstatement.is_allowed() {
+            self.reinstate(Reinstatement::VouchedFor);
+        }
+    }
+
+    /// Drops an operator's word that cannot be used, since too few answer even with the demoted.
+    pub(super) fn drop_unusable_word(&mut self) {
+        if !matches!(self.reinstatement, Reinstatement::VouchedFor)
+            || base::planted!("keep-an-unused-word")
+        {
+            return;
+        }
+        let answers = |node| {
+            node == self.context.node
+                || (self.peers.get(&node)).is_some_and(|it| it.quiet_ticks < STALLED_TICKS)
+        };
+        if !self.reinstated().is_some_and(|it| it.is_quorum(answers)) {
+            self.forget_reinstatement();
         }
     }
 

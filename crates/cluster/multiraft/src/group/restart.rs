@@ -308,7 +308,7 @@ impl Group {
         if let Some(doubt) = self.doubt_beyond_vouching() {
             return Err(doubt);
         }
-        self.reinstate();
+        self.reinstate_on_a_word();
         if !self.recovery.is_unproven() {
             return Ok(());
         }

@@ -143,6 +143,7 @@ fn each_planted_bug_fails_the_story_that_is_about_it() {
             "forget-a-false-alarm",
             "go-on-from-old-disks",
             "never-demote",
+            "keep-an-unused-word",
             "keep-to-a-failed-relay",
             "leap-short-of-the-note",
             "refill-from-a-copy-that-is-behind",

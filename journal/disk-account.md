@@ -15,7 +15,7 @@ Whatever can be refused, or made to wait, goes by what is left. Reports carry th
 | | **sort the earliest 8 MiB in memory** | Chosen. The walks grow with the square of the backlog, but only on a tight disk. |
 | a fast writer | a leader refuses by its own disk alone | No. One full disk would stop writes, which one dead node does not. |
 | | **by its own disk, once the cluster is full** | Chosen. Three quarters of a reserve lie between the two, so the word has come by then. |
-| a rollback's claim | stored with the spill | Not built, since it needs a new format. So a replica that restarts forgets what was spilled before. |
+| a rollback's claim | stored with the spill | It needs a new format, and [came later](bugs/kx-restart-forgets-a-rollbacks-room.md). |
 | compactions | RocksDB's `SstFileManager` | Our binding lacks it. |
 | | claim the room, and no more | Not tried alone. In a small store the claim would be the whole store. |
 | | **claim it, and shrink the first level with the free space** | Chosen. |
@@ -34,6 +34,6 @@ Three data nodes, each on a tmpfs of 1 GiB, with a debug build on a busy machine
 So on the smallest disk the account costs 30% of the rows. The wrong guess was that the reserve already covered compactions.
 The reported cases hid that, since their keys rise.
 
-## Left open
+## Left for later
 
-A follower applies whatever its leader logs. So a node whose disk alone is full, and whose replicas have nowhere to go, still halts. The others serve on.
+A follower applies whatever its leader logs. So a node whose disk alone is full, and whose replicas have nowhere to go, still halted. That has [since been mended](bugs/kx-one-full-disk-halts-its-node.md).

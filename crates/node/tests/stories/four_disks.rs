@@ -89,7 +89,7 @@ fn a_data_node_does_not_join_oracles_that_went_on_from_old_disks_while_it_was_do
 }
 
 /// Reads every row, which must fail or show the lost commit nowhere.
-async fn read_no_half(cluster: &Cluster<'_>) -> bool {
+pub async fn read_no_half(cluster: &Cluster<'_>) -> bool {
     let sum = async {
         let stream = cluster.dial("coordinator-2").await;
         let mut connection = Connection::open(stream, &Login::default()).await?;
@@ -101,7 +101,12 @@ async fn read_no_half(cluster: &Cluster<'_>) -> bool {
 }
 
 /// The oracles and `lost` go on from `copies`, while `whole` runs and is cut off.
-async fn put_back_behind(cluster: &Cluster<'_>, copies: &Copies, lost: &[&str], whole: &[&str]) {
+pub async fn put_back_behind(
+    cluster: &Cluster<'_>,
+    copies: &Copies,
+    lost: &[&str],
+    whole: &[&str],
+) {
     let others = Vec::from_iter(ORACLES.iter().chain(lost).map(|name| cluster.machine(name)));
     for name in whole {
         (cluster.sim.network()).isolate(&cluster.machine(name), &others);
@@ -274,5 +279,30 @@ fn no_number_that_was_given_in_the_lost_history_is_given_again() {
 
         let fresh = "CREATE SEQUENCE fresh; SELECT nextval('fresh')";
         assert_eq!(integers(&mut cluster.connect().await, fresh).await, [1]);
+    });
+}
+
+#[test]
+fn recover_finds_where_two_histories_parted_though_many_primaries_have_led_since() {
+    tell_catching(&["recall-few-primaries"], async |cluster| {
+        let [lost, whole] = fill_two_shards(cluster).await;
+        cluster.sim.sleep(A_WHILE / 2).await;
+        count(cluster).await;
+        let copies = Copies::take(cluster, &[&ORACLES[..], &lost].concat()).await;
+        for _ in 0..9 {
+            for name in ORACLES {
+                // The balancer splits nothing meanwhile. A split is a story of its own, in `known_bugs`.
+                let mut config = cluster.config(name);
+                config.settings.placement.calm = 100 * A_WHILE;
+                drop(cluster.launch(name, config));
+            }
+            add_to_every_row(cluster).await;
+        }
+        // The stores are flushed.
+        cluster.sim.sleep(A_WHILE).await;
+        cluster.crash(&["coordinator-1"]);
+        put_back_behind(cluster, &copies, &lost, &whole).await;
+        assert_shut_out(cluster).await;
+        go_back(cluster).await;
     });
 }

@@ -6,7 +6,8 @@ use node::Health;
 use simhost::Stream;
 use workload::connection::Connection;
 
-use crate::cluster::{Cluster, DATA, integers, node, tell};
+use crate::cluster::{A_WHILE, Cluster, DATA, integers, node, tell, tell_catching};
+use crate::last_copy::{add_to_every_row, count, fill};
 
 const GROWTH: [&str; 6] = [
     "INSERT INTO t VALUES (100, 1)",
@@ -89,5 +90,77 @@ fn a_node_whose_disk_is_taken_up_by_other_files_gives_its_copies_away() {
         cluster
             .status_when(|it| node(it, DATA[0]).replicas == 0)
             .await;
+    });
+}
+
+#[test]
+fn a_node_whose_disk_alone_is_full_takes_no_rows_and_catches_up_once_there_is_room() {
+    tell_catching(&["follow-until-the-disk-is-full"], async |cluster| {
+        fill(cluster).await;
+        let full = cluster
+            .launch(DATA[0], cluster.config(DATA[0]))
+            .await
+            .unwrap();
+        let applied = || Vec::from_iter(full.replica_statuses().iter().map(|it| it.applied));
+        cluster.settled().await;
+        leave_free(cluster, &DATA[..1], 10).await;
+        assert_eq!(node(&cluster.settled().await, DATA[0]).leaders, 0);
+        let before = applied();
+        add_to_every_row(cluster).await;
+        cluster.settled().await;
+        assert_eq!(applied(), before);
+        assert!(
+            cluster
+                .admin()
+                .may_stop(DATA[1], Duration::ZERO)
+                .await
+                .is_err()
+        );
+
+        leave_free(cluster, &DATA[..1], 5000).await;
+        cluster.admin().may_stop(DATA[1], A_WHILE).await.unwrap();
+        cluster.crash(&DATA[1..2]);
+        add_to_every_row(cluster).await;
+        assert_eq!(count(cluster).await, [20, 60]);
+    });
+}
+
+#[test]
+fn it_takes_part_again_if_another_node_dies() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        leave_free(cluster, &DATA[..1], 10).await;
+        add_to_every_row(cluster).await;
+        cluster.crash(&DATA[1..2]);
+        cluster.settled().await;
+        assert_eq!(count(cluster).await, [20, 40]);
+    });
+}
+
+#[test]
+fn a_node_that_restarts_during_a_large_transaction_keeps_room_to_roll_it_back() {
+    tell_catching(&["forget-a-rollbacks-room"], async |cluster| {
+        cluster.found().await;
+        let first = cluster
+            .launch(DATA[0], cluster.config(DATA[0]))
+            .await
+            .unwrap();
+        let connection = &mut cluster.connect().await;
+        let notes = "CREATE TABLE notes AS SELECT generate_series(1, 1200) id, repeat('x', 10000)";
+        connection.query(notes).await.unwrap();
+        connection.query("BEGIN; DELETE FROM notes").await.unwrap();
+        let claimed_bytes = async || {
+            leave_free(cluster, &DATA, 2000).await;
+            let status = cluster.settled().await;
+            (2000 << 20) - node(&status, DATA[0]).disk.unwrap().free_bytes
+        };
+        let before = claimed_bytes().await;
+        assert!(before > 6_000_000);
+        cluster
+            .machine(DATA[0])
+            .run(async move { first.wind_down().await })
+            .await;
+        cluster.start(&DATA[..1]);
+        assert_eq!(claimed_bytes().await, before);
     });
 }

@@ -2,6 +2,7 @@
 //!
 //! The evidence is the shards' own logs and stores, so it is as durable as the commits that it speaks of.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
@@ -12,7 +13,7 @@ use serde::de::DeserializeOwned;
 use storage::{Disk, DiskError, Space};
 
 use crate::machine::{Command, Met};
-use crate::mvcc::prefixes::{LAST_COMMIT, MET, ORACLE_POSITION};
+use crate::mvcc::prefixes::{LAST_COMMIT, MET, MET_EARLIER, ORACLE_POSITION};
 
 /// One for each shard, since those of one disk may rest on different histories.
 pub fn reliance_of(disk: &Disk) -> Result<BTreeMap<GroupId, Reliance>, DiskError> {
@@ -47,11 +48,32 @@ fn reliance_of_shard(disk: &Disk, group: GroupId) -> Result<Reliance, DiskError>
     })
 }
 
-/// The last few primaries that a shard has met, with their terms, newest first.
+/// The primaries that a shard has met, with their terms, newest first.
 pub fn primaries_met(disk: &Disk, group: GroupId) -> Result<Vec<(PrimaryId, Term)>, DiskError> {
-    Ok(Vec::from_iter(
-        last_meeting(disk, group)?.into_iter().flat_map(Met::line),
-    ))
+    let mut stored = Vec::new();
+    let (start, end) = ([MET_EARLIER], [MET_EARLIER + 1]);
+    (disk.store).scan(group, Space::State, &start, Some(&end), &mut |_, met| {
+        stored.push(codec::decode(met));
+        ControlFlow::Continue(())
+    })?;
+    stored.retain(|_| !base::planted!("recall-few-primaries"));
+    let mut all: Vec<(PrimaryId, Term)> = stored.into_iter().collect::<Result<_, _>>()?;
+    all.extend(
+        saved::<Option<Met>>(disk, group, MET)?
+            .into_iter()
+            .flat_map(Met::line),
+    );
+    multiraft::visit_unsaved_entries(disk, group, |commands| {
+        for mut command in commands.iter().copied() {
+            if let Command::Met(met) = codec::take(&mut command)? {
+                all.extend(met.line());
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    })?;
+    all.sort_by_key(|&(primary, term)| Reverse((term, primary)));
+    all.dedup();
+    Ok(all)
 }
 
 fn last_meeting(disk: &Disk, group: GroupId) -> Result<Option<Met>, DiskError> {

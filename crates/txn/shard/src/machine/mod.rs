@@ -44,8 +44,8 @@ use crate::mvcc::bounds::Bounds;
 use crate::mvcc::jumps::CounterMove;
 use crate::mvcc::part::{Fold, PartId};
 use crate::mvcc::prefixes::{
-    BOUNDS, FORCED_RECOVERIES, HOLDING, LAST_COMMIT, LEASE, MET, ORACLE_POSITION, PART, PIECE,
-    PURGE, RESOLVED, RETAINED_ROWS, TICKET_CUTOFF,
+    BOUNDS, FORCED_RECOVERIES, HOLDING, LAST_COMMIT, LEASE, MET, MET_EARLIER, ORACLE_POSITION,
+    PART, PIECE, PURGE, RESOLVED, RETAINED_ROWS, TICKET_CUTOFF,
 };
 use crate::mvcc::spills::{Spills, Undo};
 use crate::mvcc::versions::RowWrite;
@@ -129,6 +129,22 @@ pub struct Met {
 }
 
 impl Met {
+    /// As many as the oracles' log names.
+    const TERMS_STORED: u64 = 1024;
+
+    /// Keeps its line for longer than a `Met` can. Each primary takes the place of one from long before.
+    fn store_line(self, group: GroupId, batch: &mut Batch) {
+        for met in self.line() {
+            let place = codec::encode(&(met.1.0 % Self::TERMS_STORED));
+            batch.put(
+                group,
+                Space::State,
+                &[&[MET_EARLIER], &place],
+                &[&codec::encode(&met)],
+            );
+        }
+    }
+
     /// This primary and its predecessors, newest first.
     pub fn line(self) -> impl Iterator<Item = (PrimaryId, Term)> {
         std::iter::once((self.primary, self.term)).chain(self.predecessors.into_iter().flatten())
@@ -360,6 +376,8 @@ impl Replicated {
         batch.put(group, Space::State, &[&[ORACLE_POSITION]], &[&position]);
         if self.met.is_some() {
             batch.put(group, Space::State, &[&[MET]], &[&codec::encode(&self.met)]);
+            // A meeting shows that the cluster's version is 7 or later.
+            self.spills.borrow().save_undo_bytes(group, batch);
         }
         if self.forced_recoveries > 0 {
             let forced_recoveries = codec::encode(&self.forced_recoveries);
@@ -428,7 +446,10 @@ impl Replicated {
             Command::Decide(txn, outcome) => store_decision(group, txn, outcome, batch),
             Command::CutOffTickets(below) => self.ticket_cutoff = self.ticket_cutoff.max(below),
             Command::Heard(at) => self.oracle_position = self.oracle_position.max(Some(at)),
-            Command::Met(met) => self.meet(Some(*met)),
+            Command::Met(met) => {
+                met.store_line(group, batch);
+                self.meet(Some(*met));
+            }
             Command::Finish(id, outcome) => {
                 let part = self.take_part(id)?;
                 if let Outcome::Committed(at) = outcome {

@@ -20,7 +20,7 @@ use base::{GroupId, Key, KeySpan, Timestamp, TxnId, codec};
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
 
-use super::prefixes::SPILL;
+use super::prefixes::{SPILL, UNDO_BYTES};
 use super::versions::{self, Version};
 
 /// A span's ends keep no more of a key, so that a list of spans stays short enough to log.
@@ -40,8 +40,8 @@ pub struct Spills {
     /// Shared with the scans that are under way.
     pub committed: Arc<BTreeMap<TxnId, Timestamp>>,
     pub last_commit: Timestamp,
-    /// What undoing each open one would write to the store. It is not saved, so it leaves out whatever
-    /// was spilled before this replica last loaded its state.
+    /// What undoing each open one would write to the store. It is a sum, which does not bear repeating,
+    /// so it is saved only with the rest of the shard's state.
     undo_bytes: BTreeMap<TxnId, u64>,
 }
 
@@ -81,7 +81,23 @@ impl Spills {
             let (txn, record) = record?;
             spills.note(txn, record);
         }
+        if !spills.open.is_empty()
+            && !base::planted!("forget-a-rollbacks-room")
+            && let Some(saved) = store.get(group, Space::State, &[UNDO_BYTES])?
+        {
+            spills.undo_bytes = codec::decode(&saved)?;
+            (spills.undo_bytes).retain(|txn, _| spills.open.contains_key(txn));
+        }
         Ok(spills)
+    }
+
+    pub fn save_undo_bytes(&self, group: GroupId, batch: &mut Batch) {
+        batch.put(
+            group,
+            Space::State,
+            &[&[UNDO_BYTES]],
+            &[&codec::encode(&self.undo_bytes)],
+        );
     }
 
     pub fn is_open(&self, txn: TxnId) -> bool {

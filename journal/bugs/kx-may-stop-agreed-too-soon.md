@@ -12,4 +12,4 @@ Status: mended
 
 **Cost.** It refuses more often.
 
-**Test.** `zones::no_node_may_stop_while_another_is_about_to_lose_its_vote` and `zones::a_node_may_stop_as_soon_as_it_is_told_so_whenever_another_returned`. The refusal for a damaged store has none.
+**Test.** `zones::no_node_may_stop_while_another_is_about_to_lose_its_vote` and `zones::a_node_may_stop_as_soon_as_it_is_told_so_whenever_another_returned`. For a damaged store, `rot::no_node_may_stop_while_the_others_stores_are_damaged`.

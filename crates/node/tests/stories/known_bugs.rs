@@ -1,34 +1,67 @@
 //! Open bugs that `tests/known-bugs` cannot stage. Each story asserts the right behaviour, and is
 //! expected to fail.
 
-use std::time::Duration;
+use base::ShardId;
+use node::Later;
 
-use crate::cluster::{ORACLES, integers, tell};
-use crate::last_copy::{add_to_every_row, fill};
+use crate::cluster::{A_WHILE, DATA, ORACLES, Recover, tell};
+use crate::cold_copies::{Copies, split};
+use crate::four_disks::{put_back_behind, read_no_half};
+use crate::last_copy::{RESOLVING, add_to_every_row, count};
+use crate::lost_definitions::drop_a_table_before_a_recovery;
+use crate::rot::{found_with_rows, in_shard};
+use crate::whole_books::fill_two_shards;
 
-/// See journal/bugs/ax-clocks-set-forward-age-history.md.
+/// See journal/bugs/ax-what-a-needless-leap-costs.md.
 #[test]
-#[should_panic(expected = "the snapshot was refused")]
-fn clocks_that_are_set_forward_while_the_oracles_restart_age_no_snapshot() {
-    const MINUTE: Duration = Duration::from_secs(60);
-    tell(async |cluster| {
-        fill(cluster).await;
-        let mut connection = cluster.connect().await;
-        let [snapshot] = integers(&mut connection, "SELECT ledgerline.now()").await;
-        cluster.crash(&ORACLES);
-        for name in ORACLES {
-            cluster.machine(name).set_wall_clock_forward(10 * MINUTE);
-        }
-        cluster.start(&ORACLES);
-        add_to_every_row(cluster).await;
-        cluster.sim.sleep(MINUTE).await;
+#[should_panic(expected = "the table kept its space")]
+fn a_table_that_was_dropped_before_a_recovery_that_keeps_later_commits_gives_up_its_space() {
+    tell(async |cluster| drop_a_table_before_a_recovery(cluster, Later::Keep).await);
+}
 
-        let read = format!("BEGIN; SET TRANSACTION SNAPSHOT '{snapshot}'; SELECT count(*) FROM t");
-        if let Err(error) = cluster.connect().await.query(&read).await {
-            assert!(
-                !format!("{error:?}").contains("72000"),
-                "the snapshot was refused"
-            );
-        }
+/// See journal/bugs/hx-losses-that-remain.md.
+#[test]
+#[should_panic(expected = "no copy was repaired")]
+fn copies_that_are_all_damaged_are_repaired_from_each_other() {
+    tell(async |cluster| {
+        found_with_rows(cluster).await;
+        (DATA.iter()).for_each(|it| cluster.machine(it).drive().rot(in_shard(1)));
+        cluster.sim.sleep(3 * A_WHILE).await;
+        let is_sound = |name: &&str| !cluster.machine(name).drive().is_rotten();
+        assert!(DATA.iter().any(is_sound), "no copy was repaired");
+    });
+}
+
+/// See journal/bugs/hx-losses-that-remain.md.
+#[test]
+#[should_panic(expected = "the rows are out of reach")]
+fn recover_brings_back_a_cluster_whose_oracles_have_all_lost_their_disks() {
+    tell(async |cluster| {
+        found_with_rows(cluster).await;
+        cluster.wipe(&ORACLES);
+        cluster.start(&ORACLES);
+        cluster.sim.sleep(A_WHILE).await;
+        (cluster.admin().go_back(|_| true).await).expect("the rows are out of reach");
+    });
+}
+
+/// See journal/bugs/hx-split-in-a-lost-history.md.
+#[test]
+#[should_panic(expected = "the histories stay apart")]
+fn recover_joins_two_histories_though_a_shard_split_in_the_lost_one() {
+    tell(async |cluster| {
+        let [lost, whole] = fill_two_shards(cluster).await;
+        cluster.sim.sleep(A_WHILE / 2).await;
+        count(cluster).await;
+        let copies = Copies::take(cluster, &[&ORACLES[..], &lost].concat()).await;
+        split(cluster, ShardId(1), whole[..].try_into().unwrap()).await;
+        add_to_every_row(cluster).await;
+        cluster.sim.sleep(RESOLVING).await;
+        cluster.crash(&["coordinator-1"]);
+        put_back_behind(cluster, &copies, &lost, &whole).await;
+        read_no_half(cluster).await;
+        cluster.settled().await;
+        (cluster.admin().go_back(|_| true).await).expect("the histories stay apart");
+        assert_eq!(count(cluster).await, [20, 20]);
     });
 }

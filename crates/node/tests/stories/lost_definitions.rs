@@ -326,3 +326,45 @@ fn a_transaction_that_has_read_what_was_discarded_goes_no_further() {
         assert!(format!("{refusal:?}").contains("40001"), "{refusal:?}");
     });
 }
+
+/// How many of the running nodes store any version of a user's row.
+fn nodes_with_rows(cluster: &Cluster<'_>) -> usize {
+    let has_rows = |machine: &Machine| {
+        let store = machine.drive().inspect();
+        let versions = |shard| shard::inspect::versions(&*store, ShardId(shard).into()).unwrap();
+        let mut all = (0..DATA.len() as u32).flat_map(versions);
+        machine.is_up() && all.any(|(key, _)| key.table() >= engine::Image::FIRST_USER_TABLE)
+    };
+    let machines = DATA.iter().map(|name| cluster.machine(name));
+    machines.filter(has_rows).count()
+}
+
+pub async fn drop_a_table_before_a_recovery(cluster: &Cluster<'_>, later: Later<'_>) {
+    let mut connection = fill(cluster).await;
+    run(&mut connection, "DROP TABLE t").await;
+    let lost = run(&mut connection, "CREATE TABLE u (id int PRIMARY KEY)");
+    lose_two_copies(cluster, CATALOG, lost).await;
+    cluster.admin().recover(later, |_| true).await.unwrap();
+    assert!(nodes_with_rows(cluster) > 0);
+    cluster.sim.sleep(12 * RETENTION).await;
+    assert_eq!(nodes_with_rows(cluster), 0, "the table kept its space");
+}
+
+#[test]
+fn a_table_that_was_dropped_just_before_a_recovery_gives_up_its_space() {
+    tell_catching(&["void-every-table-tombstone"], async |cluster| {
+        drop_a_table_before_a_recovery(cluster, Later::Discard(&mut Vec::new())).await;
+    });
+}
+
+#[test]
+fn a_table_whose_drop_is_discarded_keeps_its_rows() {
+    tell(async |cluster| {
+        let mut connection = fill(cluster).await;
+        let behind = cluster.sim.random().pick(&[CATALOG, ShardId(0)]);
+        lose_two_copies(cluster, behind, run(&mut connection, "DROP TABLE t")).await;
+        recover(cluster).await;
+        cluster.sim.sleep(12 * RETENTION).await;
+        assert_eq!(integers(&mut cluster.connect().await, COUNT).await, [100]);
+    });
+}

@@ -5,7 +5,7 @@ use storage::Damage;
 
 use crate::cluster::{A_WHILE, Cluster, DATA, everyone, integers, node, tell, tell_catching};
 
-async fn found_with_rows(cluster: &Cluster<'_>) {
+pub async fn found_with_rows(cluster: &Cluster<'_>) {
     cluster.found().await;
     let rows = "CREATE TABLE t AS SELECT generate_series(1, 30) id, repeat('x', 50000)";
     cluster.connect().await.query(rows).await.unwrap();
@@ -18,7 +18,7 @@ async fn assert_whole(cluster: &Cluster<'_>) {
     assert_eq!(integers(connection, "SELECT count(*) FROM t").await, [30]);
 }
 
-fn in_shard(shard: u32) -> Damage {
+pub fn in_shard(shard: u32) -> Damage {
     let group = GroupId::from(ShardId(shard));
     Damage::Groups(group..=group)
 }
@@ -86,5 +86,21 @@ fn a_node_does_not_restart_for_one_shard_while_another_needs_it() {
         cluster.start(&["data-4"]);
         cluster.sim.sleep(A_WHILE).await;
         assert!(!machine.drive().is_rotten());
+    });
+}
+
+#[test]
+fn no_node_may_stop_while_the_others_stores_are_damaged() {
+    tell(async |cluster| {
+        found_with_rows(cluster).await;
+        let may_stop = async || cluster.admin().may_stop("data-1", A_WHILE / 4).await;
+        may_stop().await.unwrap();
+        (DATA.iter()).for_each(|it| cluster.machine(it).drive().rot(in_shard(1)));
+        cluster.settled().await;
+        let verdict = may_stop().await;
+        assert!(
+            matches!(verdict, Err(node::SpareError::Needed { .. })),
+            "{verdict:?}"
+        );
     });
 }

@@ -86,8 +86,14 @@ pub fn table_tombstone_key(table: TableId) -> Key {
     )
 }
 
-/// The key and the row that say that `table` is dropped, by a transaction that began in `epoch`.
-pub fn table_tombstone(table: TableId, epoch: CatalogEpoch) -> (Key, Bytes) {
-    let values = [table.0, epoch.0].map(|it| it.cast_signed().into());
+/// The key and the row that say that `table` is dropped, by a transaction that began in `epoch`. From cluster
+/// version 7 the row also has that transaction's `start`.
+pub fn table_tombstone(
+    table: TableId,
+    epoch: CatalogEpoch,
+    start: Option<Timestamp>,
+) -> (Key, Bytes) {
+    let numbers = [table.0, epoch.0].into_iter().chain(start.map(|it| it.0));
+    let values = Vec::from_iter(numbers.map(|it| it.cast_signed().into()));
     (table_tombstone_key(table), row::encode(&values))
 }

@@ -246,8 +246,8 @@ impl<'a> Author<'a> {
         for batch in alteration.discarded.chunks(MAX_BATCH) {
             let (mode, aim, if_held) =
                 (Mode::Update, Aim::Key, self.catalogs.evicting_at(deadline));
-            let table_tombstones =
-                (batch.iter()).map(|id| stored::table_tombstone(*id, self.txn.catalog_epoch()).0);
+            let table_tombstones = (batch.iter())
+                .map(|id| stored::table_tombstone(*id, self.txn.catalog_epoch(), None).0);
             let locks =
                 table_tombstones.map(|key| (key, Change::Lock(Lock { mode, aim, if_held })));
             self.txn.write(locks.collect()).await?;
@@ -394,8 +394,10 @@ impl<'a> Author<'a> {
         if alteration.changed.is_empty() {
             return Ok(());
         }
+        let version = self.catalogs.coordinator.router().cluster_version();
+        let start = (version >= base::ClusterVersion::V7).then(|| self.txn.id().start());
         let mut changes: Vec<_> = (alteration.discarded.iter().copied())
-            .map(|id| stored::table_tombstone(id, self.txn.catalog_epoch()))
+            .map(|id| stored::table_tombstone(id, self.txn.catalog_epoch(), start))
             .collect();
         let mut draft = self.draft.borrow().clone();
         draft.note_definition(*actor, settled.connected_to, committed, before, alteration);

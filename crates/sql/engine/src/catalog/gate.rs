@@ -80,8 +80,11 @@ impl Drop for Leftover {
             let _left_if_not = match kind {
                 Kind::Gate(entry, gate) => catalogs.remove_gate(entry, gate, None).await,
                 Kind::Counter(storage) => {
-                    let table_tombstone =
-                        stored::table_tombstone(storage, catalogs.coordinator.likely_catalog());
+                    let table_tombstone = stored::table_tombstone(
+                        storage,
+                        catalogs.coordinator.likely_catalog(),
+                        None,
+                    );
                     catalogs
                         .commit_apart(vec![table_tombstone], &[], None)
                         .await

@@ -147,8 +147,12 @@ pub fn key_of(catalog: &Catalog, claim: &Claim) -> Key {
 }
 
 /// Has the shards reclaim whatever is stored under `id`, which was found to be unused in `epoch`.
-pub fn table_tombstone(id: TableId, epoch: CatalogEpoch) -> (Key, Change) {
-    let (key, row) = coordinator::table_tombstone(id, epoch);
+pub fn table_tombstone(
+    id: TableId,
+    epoch: CatalogEpoch,
+    start: Option<base::Timestamp>,
+) -> (Key, Change) {
+    let (key, row) = coordinator::table_tombstone(id, epoch, start);
     (key, Change::Put(Some(row)))
 }
 

@@ -43,6 +43,8 @@ impl Replica {
         &self,
         outlived: Timestamp,
     ) -> Option<(SlotRange, Timestamp)> {
+        // Which table tombstones are void is known only once a recovery has ended.
+        (!self.node.bulletin.is_fenced()).then_some(())?;
         let (leader, (slots, settled)) = (self.leader()?, self.settled()?);
         let (table_tombstones, mut unmarked) = (&self.node.table_tombstones, Vec::new());
         let mut cleared = {
@@ -51,7 +53,7 @@ impl Replica {
             let is_dropped = |table: &TableId| {
                 dropped
                     .get(table)
-                    .is_some_and(|it| !table_tombstones.is_void(it))
+                    .is_some_and(|it| !table_tombstones.is_void(it, &self.node.bulletin))
             };
             for table in sized.filter(is_dropped) {
                 drop(leader.log(&Command::Bury(table)));
@@ -64,7 +66,10 @@ impl Replica {
             let mut cleared = table_tombstones.known_through().min(final_below);
             for (&table, dropped) in dropped.iter().filter(|it| it.1.by > self.cleared()) {
                 let is_marked = state.purging.get(&table) >= Some(&dropped.by);
-                if dropped.by < horizon && !is_marked && !table_tombstones.is_void(dropped) {
+                if dropped.by < horizon
+                    && !is_marked
+                    && !table_tombstones.is_void(dropped, &self.node.bulletin)
+                {
                     unmarked.push((table, dropped.after, dropped.by));
                 }
                 if dropped.by >= final_below {

@@ -5,15 +5,17 @@
 //! the catalog has changed. A table tombstone is deleted once every shard has taken over the work of
 //! [purging](super::purge).
 //!
-//! A shard that goes on from its last copy may lose a drop whose table tombstone another shard has
-//! kept, and the table is then in use again. So a table tombstone bears its epoch, and is *void* once
-//! the epoch has leapt.
+//! After `recover --keep-later`, a shard may have lost a drop whose table tombstone another has kept, and
+//! the table is then in use again. So a table tombstone from before such a recovery is *void*. Any other
+//! recovery keeps a drop whole, or discards it whole. One that bears no time is void after every recovery,
+//! which shows as a leap of the epoch.
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
 
 use base::{KeySpan, TableId, Timestamp, TxnId};
 use oracle::{CatalogEpoch, Stamp};
+use placement::Bulletin;
 use protocol::Router;
 use protocol::gc::TABLE_TOMBSTONE_SLOT;
 use protocol::{Caller, PackedSelection, PageEnd, Scan};
@@ -24,8 +26,11 @@ use types::{Expr, Output, Selected, Selection, Value};
 pub struct Dropped {
     pub after: Timestamp,
     pub by: Timestamp,
-    epoch: CatalogEpoch,
+    origin: Origin,
 }
+
+/// The epoch in which the drop's transaction began, and its start, or zero.
+type Origin = (CatalogEpoch, Timestamp);
 
 #[derive(Default)]
 pub struct TableTombstones {
@@ -43,8 +48,14 @@ impl TableTombstones {
 
     /// Whether the table may be in use after all. Its rows stay, and its table tombstone goes like any
     /// other.
-    pub fn is_void(&self, dropped: &Dropped) -> bool {
-        self.epoch.get().has_leapt_since(dropped.epoch)
+    pub fn is_void(&self, dropped: &Dropped, bulletin: &Bulletin) -> bool {
+        let (epoch, start) = dropped.origin;
+        let is_whole = || {
+            (bulletin.incarnation())
+                .is_some_and(|it| !it.generation.is_fenced() && start > it.written_off)
+        };
+        self.epoch.get().has_leapt_since(epoch)
+            && (!is_whole() || base::planted!("void-every-table-tombstone"))
             && !base::planted!("heed-a-void-table-tombstone")
     }
 
@@ -67,10 +78,10 @@ impl TableTombstones {
         let mut found = BTreeMap::new();
         let is_whole = read(router, now.timestamp, &mut found).await.is_some();
         let (mut dropped, mut has_news) = (self.dropped.borrow_mut(), false);
-        for (&table, &epoch) in &found {
-            if dropped.get(&table).is_none_or(|it| it.epoch != epoch) {
+        for (&table, &origin) in &found {
+            if dropped.get(&table).is_none_or(|it| it.origin != origin) {
                 let (after, by) = (known.timestamp, now.timestamp);
-                dropped.insert(table, Dropped { after, by, epoch });
+                dropped.insert(table, Dropped { after, by, origin });
                 has_news = true;
             }
         }
@@ -86,7 +97,7 @@ impl TableTombstones {
 async fn read(
     router: &Router,
     snapshot: Timestamp,
-    found: &mut BTreeMap<TableId, CatalogEpoch>,
+    found: &mut BTreeMap<TableId, Origin>,
 ) -> Option<()> {
     let mut scan = every_table_tombstone(snapshot);
     loop {
@@ -98,9 +109,16 @@ async fn read(
             return None;
         };
         found.extend(rows.iter().filter_map(|row| match row[..] {
-            [Value::Integer(id), Value::Integer(epoch)] => Some((
+            [
+                Value::Integer(id),
+                Value::Integer(epoch),
+                Value::Integer(start),
+            ] => Some((
                 TableId(id.cast_unsigned()),
-                CatalogEpoch(epoch.cast_unsigned()),
+                (
+                    CatalogEpoch(epoch.cast_unsigned()),
+                    Timestamp(start.cast_unsigned()),
+                ),
             )),
             _ => None,
         }));
@@ -115,7 +133,7 @@ async fn read(
 fn every_table_tombstone(snapshot: Timestamp) -> Scan {
     let (filter, txn, progress) = (None, TxnId(snapshot), None);
     let output = Output::Rows {
-        columns: vec![Expr::Column(0), Expr::Column(1)],
+        columns: vec![Expr::Column(0), Expr::Column(1), Expr::Column(2)],
         order: Vec::new(),
         limit: None,
     };
@@ -133,7 +151,7 @@ fn every_table_tombstone(snapshot: Timestamp) -> Scan {
             &Selection {
                 joins: Vec::new(),
                 packing: None,
-                padding: types::Padding::default(),
+                padding: types::Padding::new(3, vec![Value::Integer(0)]),
                 filter,
                 output,
             },

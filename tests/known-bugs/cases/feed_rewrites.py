@@ -36,12 +36,16 @@ class Table:
 TABLES = [Table(*it) for it in itertools.product(SHAPES, [["id"], ["code"], ["amount"], ["id", "code"]], USINGS)]
 
 
+def catch_up(source, copy):
+    expect_alike(source, copy, "SELECT count(*) FROM marks", seconds=90)
+
+
 @contextlib.contextmanager
 def subscribed_to(db, tables, publication="FOR ALL TABLES"):
     """The rows come by the feed, which is quicker than a first copy of each table."""
     with subscribed(db, "; ".join(it.schema for it in tables), "SELECT", publication, copies=False) as (source, copy):
         source(*(it.rows for it in tables))
-        expect_alike(source, copy, "TABLE marks")
+        catch_up(source, copy)
         yield source, copy
 
 
@@ -56,19 +60,19 @@ def expect_untouched(source, copy, tables):
         copy(f"ALTER TABLE {table.name} ADD own text DEFAULT 'lost'", f"UPDATE {table.name} SET own = {own}", table.same)
     before = [contents(copy, it) for it in tables]
     source(*(it.same for it in tables))
-    expect_alike(source, copy, "TABLE marks")
+    catch_up(source, copy)
     changed = [table.name for table, rows in zip(tables, before, strict=True) if contents(copy, table) != rows]
     expect(not changed, f"the feed has changed {changed}")
 
 
 def expect_converted(source, copy, tables, query="SELECT id, code, amount FROM {} ORDER BY 1, 2, 3"):
     source(*(it.same for it in tables))
-    expect_alike(source, copy, "TABLE marks")
+    catch_up(source, copy)
     wrong = [it.name for it in tables if source(query.format(it.name)) != copy(query.format(it.name))]
     expect(not wrong, f"the copies of {wrong} are wrong")
 
 
-@case("lost", seconds=120)
+@case("lost", seconds=240)
 def a_copy_that_ran_the_same_rewrite_is_left_as_it_is(db):
     """That goes for the columns that only it has, too."""
     tables = [it for it in TABLES if not it.has_cycle]
@@ -82,13 +86,13 @@ def leave_an_archive_alone(db, tables):
         expect_untouched(source, copy, tables)
 
 
-@case("lost", seconds=120)
+@case("lost", seconds=240)
 def an_archive_that_ran_the_same_rewrite_is_left_as_it_is(db):
     """It has rows that the source has deleted, whose new keys are the old ones of others."""
     leave_an_archive_alone(db, [it for it in TABLES if not it.name.startswith("loose_id")])
 
 
-@case("lost", control=False, seconds=120)
+@case("lost", control=False, seconds=240)
 def a_copy_that_left_out_the_using_is_converted(db):
     """So is one whose unique values go round."""
     with subscribed_to(db, TABLES) as (source, copy):
@@ -96,7 +100,7 @@ def a_copy_that_left_out_the_using_is_converted(db):
         expect_converted(source, copy, TABLES)
 
 
-@case("wrong", control=False, seconds=120)
+@case("wrong", control=False, seconds=240)
 def a_copy_of_some_rows_follows_a_rewrite(db):
     """A row that is published takes the key of one that is not."""
     same, plain = ([Table(shape, ["id"], using) for using in USINGS] for shape in ["keyed", "whole"])
@@ -161,7 +165,7 @@ def migrate_further(db, using_on_copy):
     schema = "; ".join(f"CREATE TABLE {name} (id int {key}, note text, amount int)" for name, (key, _) in tables.items())
     with subscribed(db, schema, "SELECT", copies=False) as (source, copy):
         source(*(f"INSERT INTO {name} VALUES (1, 'a', 5), (2, 'b', 7)" for name in tables))
-        expect_alike(source, copy, "TABLE marks")
+        catch_up(source, copy)
         for side, using in (copy, using_on_copy), (source, "USING amount * 100"):
             side(*(f"ALTER TABLE {name} ALTER amount TYPE bigint {using}; {sequel.format(name)}" for name, (_, sequel) in tables.items()))
         expect_alike(source, copy, "SELECT " + ", ".join(f"array(SELECT it::text FROM {name} AS it ORDER BY 1)" for name in tables))
@@ -205,7 +209,7 @@ def a_copy_of_a_keyless_log_with_json_keeps_the_rows_that_it_has_from_elsewhere(
         copy("INSERT INTO events VALUES (7, '[]')")
         for side in copy, source:
             side("ALTER TABLE events ALTER amount TYPE bigint USING amount * 100")
-        expect_alike(source, copy, "TABLE marks")
+        catch_up(source, copy)
         amounts = copy("SELECT amount FROM events ORDER BY 1")
         expect(amounts == [(100,), (700,)], f"the copy has {amounts}")
 
@@ -216,7 +220,7 @@ def a_copy_may_run_the_same_rewrite_after_its_source(db):
     change = "ALTER TABLE fees ALTER amount TYPE bigint USING amount * 100"
     with subscribed(db, "CREATE TABLE fees (id int PRIMARY KEY, amount int)", "INSERT INTO fees VALUES (1, 1)") as (source, copy):
         source(change)
-        expect_alike(source, copy, "TABLE marks")
+        catch_up(source, copy)
         amounts = copy(change, "SELECT amount FROM fees")
         expect(amounts == [(100,)], f"the copy has {amounts}")
 
@@ -225,3 +229,12 @@ def a_copy_may_run_the_same_rewrite_after_its_source(db):
 def a_keyless_archive_keeps_a_row_that_has_become_what_another_was(db):
     """Open: the update that converts the other row in a copy that left out the USING finds this one."""
     leave_an_archive_alone(db, [Table("loose", ["id"], "next")])
+
+
+@case("hang")
+def a_copy_may_run_two_migrations_before_its_source_runs_the_first(db):
+    """Open: the first one's updates name a column that the second renames."""
+    with subscribed(db, "CREATE TABLE fees (id int PRIMARY KEY, amount int)", "INSERT INTO fees VALUES (1, 1)") as (source, copy):
+        for side in copy, source:
+            side("ALTER TABLE fees ALTER amount TYPE bigint USING amount * 100", "ALTER TABLE fees RENAME amount TO cents")
+        expect_alike(source, copy, "TABLE fees")

@@ -33,10 +33,10 @@ def subscribed(db, schema, rows, publication="FOR ALL TABLES", *, copies=True):
         yield source, copy
 
 
-def expect_alike(source, copy, query):
+def expect_alike(source, copy, query, seconds=12):
     """Once a later commit has reached the copy, the query gives the same on both."""
     source("INSERT INTO marks SELECT count(*) FROM marks")
-    if not soon(lambda: copy("SELECT count(*) FROM marks") == source("SELECT count(*) FROM marks"), 12):
+    if not soon(lambda: copy("SELECT count(*) FROM marks") == source("SELECT count(*) FROM marks"), seconds):
         errors = [line.split("ERROR:")[1] for line in copy("SELECT pg_read_file('log')")[0][0].splitlines() if "ERROR:" in line]
         expect(False, f"the subscriber is stuck, after {len(errors)} tries: {errors[-1:]}")
     expect(source(query) == copy(query), f"the source has {source(query)}, and the copy {copy(query)}")
@@ -527,3 +527,13 @@ def a_rewrite_of_a_unique_column_keeps_the_copys_own_columns(db):
         source(change)
         expect_alike(source, copy, "SELECT id, email FROM users")
         expect(copy("SELECT score FROM users") == [(7,)], f"the copy has {copy('TABLE users')}")
+
+
+@case("wrong")
+def a_snapshot_describes_an_array_of_a_domain_as_its_feed_does(db):
+    """Open: a result has the base's array type, so JDBC gives numbers where Debezium expects text, and that takes them for null."""
+    run = db.session()
+    run("CREATE DOMAIN cents AS int", "CREATE TABLE bills (parts cents[])")
+    [(announced,)] = run("SELECT atttypid FROM pg_attribute WHERE attrelid = 'bills'::regclass AND attname = 'parts'")
+    described = run.connection.execute("SELECT parts FROM bills").description[0].type_code
+    expect(described == announced, f"the column is described as type {described}")

@@ -141,6 +141,7 @@ class Words:
     def __init__(self, history: History, rows: list[str], routine: str = "", may_read: bool = False) -> None:
         self.history, self.rows, self.routine, self.may_read = history, rows, routine, may_read or bool(routine)
         self.pick, self.draw, self.named = history.pick, history.draw, history.named
+        self.shift = 36
 
     def over(self, *rows: str) -> "Words":
         return Words(self.history, list(rows), self.routine, self.may_read)
@@ -241,6 +242,8 @@ class Words:
         bare, alone = table.rsplit(".")[-1], self.over()
         arbiter = self.pick("(id)", f"ON CONSTRAINT {bare}_pkey")
         deed = "NOTHING" if self.history.drops_columns else f"UPDATE SET n = {bare}.n + excluded.n + source"
+        # Were two merges to add the same keys, the second could break a key by one row and a check by another, in no set order.
+        self.shift += 4
         return self.draw(
             lambda: f"UPDATE {table} SET n = n + source, t = {self.text()} WHERE id = source",
             lambda: f"UPDATE {table} SET (n, t) = (SELECT x + n, note) FROM (VALUES (1)) given (x) WHERE id = x",
@@ -250,7 +253,7 @@ class Words:
             lambda: f"INSERT INTO {table} (id, n) VALUES (source, 5) ON CONFLICT {arbiter} DO {deed}",
             lambda: f"WITH gone AS (DELETE FROM {other} WHERE id = source RETURNING *) INSERT INTO {table} (id, t) SELECT id + 30, gone::text FROM gone",
             lambda: f"MERGE INTO {table} l USING {other} r ON l.id = r.id + 1 WHEN MATCHED AND {self.over('l.', 'r.').test(0)} THEN UPDATE SET t = note "
-            "WHEN NOT MATCHED THEN INSERT (id, n) VALUES (r.id + 40, source)",
+            f"WHEN NOT MATCHED THEN INSERT (id, n) VALUES (r.id + {self.shift}, source)",
         )
 
 

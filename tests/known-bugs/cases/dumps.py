@@ -265,3 +265,14 @@ def a_variadic_argument_is_held_to_its_domain(db):
     ):
         expect(session.error("SELECT first_of(1, -5)") == "23514", "a negative amount has passed")
         expect(session("INSERT INTO bills DEFAULT VALUES RETURNING fee") == [("1.01",)], "the amount is not rounded")
+
+
+@case("wrong", coordinators=1)
+def a_call_that_has_a_domains_name_is_a_cast_only_if_that_converts_nothing(db):
+    """Otherwise it is of the function of that name, in a view and in its dump."""
+    for session in dumped_and_loaded(
+        db,
+        "CREATE DOMAIN amount AS int; CREATE FUNCTION amount(numeric) RETURNS int RETURN 100 * $1",
+        "CREATE VIEW v AS SELECT amount(1) AS a, amount(2::bigint) AS b, amount('3'::text) AS c",
+    ):
+        expect(session("TABLE v") == [(1, 200, 3)], session("TABLE v"))

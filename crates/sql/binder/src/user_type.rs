@@ -59,7 +59,8 @@ impl Scope<'_> {
         }
     }
 
-    /// Whether a call that has a type's name is of a routine that takes just its argument's type.
+    /// Whether a call that has a type's name is of a routine. As in PostgreSQL it is if one takes just its
+    /// argument's type, or if the cast would take more than another name for the value, or its text.
     fn prefers_a_routine(&mut self, call: &Call, value: &Expression) -> Bound<bool> {
         let routines = self.routines_named(&call.function)?;
         if routines.is_empty() || self.resolver.keeps_old_results() {
@@ -68,7 +69,15 @@ impl Scope<'_> {
         let Typed { ty, modifier, .. } = self.bind(value)?;
         let domain = modifier.filter(|it| it.as_domain().is_some());
         let given = Vec::from_iter(ty.map(|ty| catalog::RoutineType::Plain(ty, domain)));
-        Ok(ty.is_some() && routines.iter().any(|it| it.signature() == given))
+        let (schema, name) = (call.function.schema.as_deref(), &call.function.name);
+        let to = match self.views.referents() {
+            Some(bound) => bound.type_spelled(schema, name),
+            None => self.resolver.type_named(schema, name),
+        };
+        let is_text = |it: Type| it.category() == types::Category::String;
+        let converts = (ty.zip(to))
+            .is_some_and(|(from, (to, _))| from != to && !is_text(from) && !is_text(to));
+        Ok(converts || (ty.is_some() && routines.iter().any(|it| it.signature() == given)))
     }
 
     /// Whether a call of this name is a cast to an enum or a domain.

@@ -61,6 +61,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Waits => Bodies::request::<protocol::deadlock::Waits>(),
         Method::ListWaits => Bodies::request::<protocol::deadlock::ListWaits>(),
         Method::Statistics => Bodies::request::<stats::Topic>(),
+        Method::Traffic => Bodies::request::<stats::AskTraffic>(),
         Method::Inspect => Bodies::request::<ToShard<stats::locks::Inspect>>(),
         Method::Survey => Bodies::request::<ToShard<protocol::Survey>>(),
         Method::Hold => Bodies::request::<protocol::gc::Hold>(),

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use base::{Instant, TxnId};
 
+use crate::traffic::CONSOLE_MARK;
 use crate::{
     Load, Pid, Recorder, Scope, SessionRow, Signal, State, Statement, StatementCounts, StatementKey,
 };
@@ -211,12 +212,16 @@ impl Activity {
     }
 
     /// The client is being told of an error with this SQLSTATE.
-    pub fn fail(&self, code: &str) {
+    pub fn fail(&self, code: &str, is_conflict: bool) {
         let progress = &mut *self.progress.borrow_mut();
         progress.charge(self.recorder.host.now());
         self.count_calls(progress);
         let totals = &mut *self.recorder.totals.borrow_mut();
         totals.databases.entry(self.database).or_default().deadlocks += u64::from(code == "40P01");
+        if progress.is_consoles() {
+            return;
+        }
+        totals.load.traffic.conflicts += u64::from(is_conflict);
         let errors = &mut totals.load.errors;
         let has_room = errors.len() < MAX_ERROR_CODES || errors.contains_key(code);
         *errors
@@ -238,9 +243,11 @@ impl Activity {
         );
         let database = totals.databases.entry(self.database).or_default();
         match ending {
+            Ending::Commit if progress.is_consoles() => database.commits += 1,
             Ending::Commit => {
                 database.commits += 1;
                 totals.load.commits.record(progress.mark - began);
+                totals.load.traffic.record(progress.mark - began);
                 totals.load.fast_commits += u64::from(is_fast);
             }
             Ending::Rollback => {
@@ -347,6 +354,10 @@ impl Drop for Activity {
 }
 
 impl Progress {
+    fn is_consoles(&self) -> bool {
+        (self.shown.as_ref()).is_some_and(|it| it.0.written.starts_with(CONSOLE_MARK))
+    }
+
     fn running(&mut self) -> Option<&mut Call> {
         self.calls[..self.begun].last_mut()
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Histogram, State};
+use crate::{Histogram, State, Traffic};
 
 /// Of one statement. All but `errors` and `retries` are of the calls that succeeded.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -110,6 +110,9 @@ pub struct Load {
     pub sessions: BTreeMap<State, u64>,
     /// The age of the oldest that is open.
     pub oldest_transaction: Duration,
+    /// It is sent apart, and so lacks other coordinators' part before version 7.
+    #[serde(skip)]
+    pub traffic: Traffic,
 }
 
 impl Load {
@@ -123,7 +126,9 @@ impl Load {
             errors,
             sessions,
             oldest_transaction,
+            traffic,
         } = other;
+        self.traffic.add(traffic);
         self.statements.add(&statements);
         self.commits.add(&commits);
         self.fast_commits += fast_commits;

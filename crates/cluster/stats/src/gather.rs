@@ -4,13 +4,13 @@ use std::rc::Rc;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use base::Host;
+use base::{ClusterVersion, Host};
 use futures_util::future::join_all;
 use placement::{NodeInfo, Role};
 use rpc::{Links, Server};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{Findings, Recorder, Topic};
+use crate::{AskTraffic, Findings, Recorder, Topic};
 
 /// A coordinator that takes longer is left out, and named.
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -62,6 +62,15 @@ impl Threads {
             let threads = threads.clone();
             async move { threads.ask(topic).await }
         });
+        let threads = self.clone();
+        server.serve(move |_: AskTraffic| {
+            let threads = threads.clone();
+            async move {
+                let mut findings = threads.ask(Topic::Load).await;
+                let traffic = std::mem::take(&mut findings.load.traffic);
+                (findings, traffic)
+            }
+        });
     }
 
     pub async fn ask(&self, topic: Topic) -> Findings {
@@ -97,6 +106,20 @@ impl Peers {
         let ask = async |node: &NodeInfo| {
             let answer = match node.id == own {
                 true => Ok(self.threads.ask(topic).await),
+                false
+                    if matches!(topic, Topic::Load)
+                        && map.cluster_version() >= ClusterVersion::V7 =>
+                {
+                    let answer = self
+                        .links
+                        .to(&node.address)
+                        .call(&AskTraffic, TIMEOUT)
+                        .await;
+                    answer.map(|(mut findings, traffic)| {
+                        findings.load.traffic = traffic;
+                        findings
+                    })
+                }
                 false => self.links.to(&node.address).call(&topic, TIMEOUT).await,
             };
             let mut findings = answer.unwrap_or_else(|_| Findings {

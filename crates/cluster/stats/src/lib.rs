@@ -24,6 +24,7 @@ pub mod locks;
 mod pid;
 mod recorder;
 mod statement;
+mod traffic;
 
 pub use activity::{Activity, Client, Ending, Outcome};
 pub use counts::{DatabaseCounts, Load, RelationCounts, StatementCounts};
@@ -33,3 +34,4 @@ pub use histogram::Histogram;
 pub use pid::Pid;
 pub use recorder::Recorder;
 pub use statement::{Footprint, Scope, Statement, StatementKey, WriteKind};
+pub use traffic::{AskTraffic, Traffic};

@@ -81,6 +81,7 @@ pub enum Method {
     Statistics = 65,
     Inspect = 66,
     ListWaits = 67,
+    Traffic = 170,
 
     // Between oracles.
     WallClock = 45,

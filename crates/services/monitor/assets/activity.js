@@ -11,7 +11,9 @@ import { byId, counted, element, empty, number, percent, show, small, span, tabl
  * @property {string} application
  * @property {string} state
  * @property {string} query
+ * @property {string | null} began
  * @property {number | null} age
+ * @property {boolean} [is_past] Whether `blocks` is that of the look before.
  * @property {number | null} blocks
  * @property {string | null} holds
  * @property {number | null} blocked_by
@@ -22,9 +24,20 @@ import { byId, counted, element, empty, number, percent, show, small, span, tabl
 /** @typedef {"total" | "mean" | "errors"} Order */
 /** @typedef {{lasting: Session[], lasting_count: number, hot_keys: HotKey[]} & Record<Order, Statement[]>} Activity */
 
+/** The rows of the look before. @type {Session[]} */
+let earlier = [];
+
+/** A look may fall between two tries of a blocker's waiters, so it keeps those of the look before. @param {Session} it @returns {Session} */
+function withRecentWaiters(it) {
+  const before = earlier.find((old) => old.pid === it.pid && old.began === it.began);
+  return it.blocks === null && before ? { ...it, blocks: before.blocks, holds: before.holds, is_past: true } : it;
+}
+
 /** @param {Activity} activity @returns {void} */
 export function showActivity(activity) {
-  const { lasting, lasting_count: count, hot_keys: keys } = activity;
+  const { lasting_count: count, hot_keys: keys } = activity;
+  const lasting = activity.lasting.map(withRecentWaiters);
+  earlier = activity.lasting;
   const chosen = activity[/** @type {Order} */ (/** @type {HTMLSelectElement} */ (byId("order")).value)];
   const rest = count > lasting.length && empty(`pg_stat_activity has ${number(count - lasting.length)} more.`);
   show("lasting", count ? sessions(lasting) : empty("Nothing is blocked, and no transaction is over a second old."), rest);
@@ -51,7 +64,7 @@ function sessions(rows) {
       "Locks",
       "",
       (it) => [
-        it.blocks !== null && element("div", { class: "toned bad" }, `blocks ${counted(it.blocks, "other")}`, small(it.holds)),
+        it.blocks !== null && element("div", { class: "toned bad" }, `${it.is_past ? "just blocked" : "blocks"} ${counted(it.blocks, "other")}`, small(it.holds)),
         it.blocked_by !== null && element("div", { class: "toned warn" }, `waits for ${it.blocked_by || "a commit"}`, small(it.wants)),
       ],
     ],

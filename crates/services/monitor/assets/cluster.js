@@ -23,12 +23,14 @@ import { byId, counted, element, empty, number, show, size, small } from "./page
  * @property {number} requests_per_second
  */
 /** @typedef {{nodes: Member[], shards: Shard[], oracle: Group}} Status */
-/** @typedef {{status: Status | null, health: string | null, remarks: string[], events: [number, {kind: string, text: string}][]}} Cluster */
+/** @typedef {{status: Status | null, health: string | null, remarks: string[], events: [[number, number], {kind: string, text: string}][]}} Cluster */
 
 /** With more nodes or shards than this, they are not named one by one. */
 const MAX_NAMED = 30;
 const MAX_REMARKS = 8;
 const MAX_SINGLED_OUT = 10;
+/** An event that fell between two looks further apart than this is given no one time. */
+const MAX_BLUR_SECONDS = 3;
 
 /** @type {Record<string, [tone: string, headline: string]>} */
 const VERDICTS = {
@@ -71,8 +73,11 @@ const abridged = (all) => (all.length > MAX_REMARKS ? [...all.slice(0, MAX_REMAR
 const serves = ({ group }) => group.leader !== null && group.waiting === null;
 
 /** @param {Cluster["events"][number]} event @returns {Element} */
-function eventLine([at, { kind, text }]) {
-  const time = new Date(at * 1000).toLocaleTimeString("en-GB");
+function eventLine([[after, by], { kind, text }]) {
+  const [first, last] = [after, by].map((it) => new Date(it * 1000));
+  /** @param {Date} it @returns {string} */
+  const shown = (it) => (it.toDateString() === new Date().toDateString() ? it.toLocaleTimeString("en-GB") : it.toLocaleString("en-GB"));
+  const time = by - after > MAX_BLUR_SECONDS ? `between ${shown(first)} and ${shown(last)}` : shown(last);
   return element("li", {}, small(time), element("span", { class: kind === "trouble" ? "toned warn" : "" }, text));
 }
 

@@ -10,6 +10,11 @@ const CLUSTER_PAUSE_MS = 1000;
 /** Each look at the activity asks every shard and every coordinator. */
 const ACTIVITY_PAUSE_MS = 2000;
 const TIMEOUT_MS = 12000;
+/** The page is marked as out of date once an answer is this late, though it goes on waiting for that. */
+const LATE_MS = 3000;
+
+/** Whether the page says that the cluster serves. */
+let isServing = false;
 
 /** @param {string} name @param {object} [body] @returns {Promise<any>} */
 async function call(name, body) {
@@ -41,11 +46,16 @@ async function logIn() {
   form.password.value = "";
 }
 
-/** @param {string} name @param {number} pause @param {(answer: any) => void} draw @param {(why: string) => void} excuse @returns {Promise<never>} */
-async function follow(name, pause, draw, excuse) {
+/**
+ * @param {string} name @param {number} pause @param {(answer: any) => void} draw
+ * @param {(why: string) => void} excuse @param {() => void} warn @returns {Promise<never>}
+ */
+async function follow(name, pause, draw, excuse, warn) {
   for (;;) {
     const isIn = Boolean(sessionStorage.token);
+    const late = setTimeout(warn, LATE_MS);
     if (isIn) await call(name).then(draw).catch((error) => excuse(error.message));
+    clearTimeout(late);
     await new Promise((wake) => setTimeout(wake, isIn ? pause : 100));
   }
 }
@@ -53,6 +63,7 @@ async function follow(name, pause, draw, excuse) {
 /** @param {import("./cluster.js").Cluster & {user: string, load: import("./load.js").Load}} overview @returns {void} */
 function showOverview(overview) {
   byId("console").classList.remove("stale");
+  isServing = overview.health === "healthy" || overview.health === "degraded";
   show("who", overview.user);
   showCluster(overview);
   showLoad(overview.load);
@@ -60,8 +71,16 @@ function showOverview(overview) {
 
 /** @param {string} why @returns {void} */
 function showNoOverview(why) {
+  isServing = false;
   byId("console").classList.add("stale");
   showVerdict("bad", "This coordinator does not answer", "What follows is out of date. Open the console of another.", [why]);
+}
+
+/** @returns {void} */
+function showLateOverview() {
+  byId("console").classList.add("stale");
+  if (!isServing) return;
+  showVerdict("bad", "This coordinator does not answer", "It is frozen, or waits for the oracles. What follows is out of date.");
 }
 
 /** @param {MouseEvent} event @returns {Promise<void>} */
@@ -81,5 +100,5 @@ const node = await call("node");
 show("where", node.name);
 enter(sessionStorage.token ?? "");
 if (!sessionStorage.token && !node.is_secure) await logIn();
-follow("cluster", CLUSTER_PAUSE_MS, showOverview, showNoOverview);
-follow("activity", ACTIVITY_PAUSE_MS, showActivity, showNoActivity);
+follow("cluster", CLUSTER_PAUSE_MS, showOverview, showNoOverview, showLateOverview);
+follow("activity", ACTIVITY_PAUSE_MS, showActivity, showNoActivity, () => showNoActivity("the answer is late"));

@@ -2,7 +2,7 @@
 //!
 //! Every oracle logs these, so any one of their logs has the whole story, in the names that `status` uses.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
@@ -15,11 +15,15 @@ use crate::Monitor;
 /// How many the console shows.
 const MAX_KEPT: usize = 50;
 
+/// The two looks between which something happened, in seconds since 1970.
+type Span = [u64; 2];
+
 #[derive(Default)]
 pub struct Events {
     last: RefCell<Option<Rc<ClusterStatus>>>,
-    /// The latest first, each with its seconds since 1970.
-    recent: RefCell<VecDeque<(u64, Event)>>,
+    last_looked: Cell<u64>,
+    /// The latest first.
+    recent: RefCell<VecDeque<(Span, Event)>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -40,13 +44,15 @@ impl Events {
         self.last.borrow().clone()
     }
 
-    pub fn recent(&self) -> VecDeque<(u64, Event)> {
+    pub fn recent(&self) -> VecDeque<(Span, Event)> {
         self.recent.borrow().clone()
     }
 }
 
 impl Monitor {
     pub(crate) fn note_changes(&self, status: &Rc<ClusterStatus>) {
+        let now = self.host.wall_clock().as_secs();
+        let span = [self.events.last_looked.replace(now), now];
         let Some(last) = self
             .events
             .last
@@ -55,17 +61,14 @@ impl Monitor {
         else {
             return;
         };
-        let (mut recent, now) = (
-            self.events.recent.borrow_mut(),
-            self.host.wall_clock().as_secs(),
-        );
+        let mut recent = self.events.recent.borrow_mut();
         for event in changes(&last, status) {
             match &event {
                 _ if self.setup.role != Role::Oracle => {}
                 News(text) => tracing::info!(target: "cluster", "{text}"),
                 Trouble(text) => tracing::warn!(target: "cluster", "{text}"),
             }
-            recent.push_front((now, event));
+            recent.push_front((span, event));
         }
         recent.truncate(MAX_KEPT);
     }

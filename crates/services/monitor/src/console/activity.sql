@@ -1,15 +1,27 @@
 /* console */
 WITH waits AS (
-    SELECT pid, blocking_pid, waited, concat_ws(' ', coalesce(relname::text, locktype || ' lock'), key) AS wanted
-    FROM ledgerline.lock_waits
-    WHERE waited IS NULL OR waited >= '250 ms'
+    -- A fast transaction's wait begins anew each second, so the age of its blocker counts too.
+    SELECT w.pid, blocking_pid, shard, concat_ws(' ', coalesce(relname::text, locktype || ' lock'), key) AS wanted
+    FROM ledgerline.lock_waits w LEFT JOIN pg_stat_activity a ON a.pid = blocking_pid
+    WHERE waited IS NULL OR waited >= '250 ms' OR xact_start < statement_timestamp() - interval '1 s'
+), pairs AS (
+    -- A blocker that waits for the same lock may only be ahead in its queue.
+    SELECT w.*, ahead.pid IS NOT NULL AS is_queued
+    FROM waits w LEFT JOIN (SELECT DISTINCT pid, wanted, shard FROM waits) ahead
+        ON (ahead.pid, ahead.wanted, ahead.shard) = (w.blocking_pid, w.wanted, w.shard)
+), nameless AS (
+    -- Waiters that have no session can be told apart only at one lock.
+    SELECT blocking_pid AS pid, max(waiters) AS waiters
+    FROM (SELECT blocking_pid, count(*) AS waiters FROM waits WHERE pid IS NULL GROUP BY 1, wanted, shard) it GROUP BY 1
 ), blockers AS (
-    SELECT blocking_pid AS pid, count(*) AS blocks, min(wanted) AS holds FROM waits GROUP BY 1
+    SELECT blocking_pid AS pid, count(DISTINCT pairs.pid) + coalesce(max(waiters), 0) AS blocks,
+        min(wanted) FILTER (WHERE NOT is_queued) AS holds
+    FROM pairs LEFT JOIN nameless ON nameless.pid = blocking_pid GROUP BY 1
 ), blocked AS (
-    SELECT pid, min(blocking_pid) AS blocked_by, min(wanted) AS wants FROM waits GROUP BY 1
+    SELECT DISTINCT ON (pid) pid, blocking_pid AS blocked_by, wanted AS wants FROM pairs ORDER BY pid, is_queued, blocking_pid, wanted
 ), lasting AS (
     -- The head of each queue comes first: it blocks others, and waits for nobody.
-    SELECT pid, coordinator, usename AS role, application_name AS application, state, query,
+    SELECT pid, coordinator, usename AS role, application_name AS application, state, query, xact_start AS began,
         extract(epoch FROM statement_timestamp() - xact_start)::float8 AS age, blocks, holds, blocked_by, wants
     FROM pg_stat_activity JOIN ledgerline.sessions USING (pid)
         LEFT JOIN blockers USING (pid) LEFT JOIN blocked USING (pid)

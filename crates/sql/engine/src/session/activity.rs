@@ -69,7 +69,9 @@ impl Session {
 
     /// The client has been told of `error`, and the session has [failed](Self::fail).
     pub fn note_error(&self, error: &SqlError) {
-        self.activity().fail(error.state.code());
+        let is_conflict = error.state == types::SqlState::SERIALIZATION_FAILURE
+            && error.message.starts_with("could not serialize access");
+        self.activity().fail(error.state.code(), is_conflict);
         if self.block() == Block::Idle {
             self.activity().end_transaction(Ending::Rollback);
         }

@@ -111,7 +111,7 @@ fn plan_with(
         explicit_locks::are_taken(&mut statement.work, &mut statement.nested);
     let reads_definitions =
         explicit_locks::reads_definitions(&mut statement.work, &mut statement.nested);
-    let mut reentry = Reentry::of_queries(&mut statement.work, &mut statement.nested, catalog);
+    let reentry = Reentry::of_queries(&mut statement.work, &mut statement.nested, catalog);
     let slots = statement.description.parameters.len()..statement.slots;
     let (picks, lone_call) = match &statement.work {
         Work::Select(query) if reentry.happens => (None, blind::lone_call(query)),
@@ -121,19 +121,21 @@ fn plan_with(
     let mut planner = Planner::new(catalog, slots, uses);
     (planner.facts, planner.may_spread) = (facts, may_spread);
     planner.unsuited_indexes = statement.unsuited_indexes;
+    planner.plan_context.reentry.add(reentry);
     planner.plan_nested(statement.nested)?;
     let root = match statement.work {
         Work::Select(query) => Root::Query(planner.query(&query)?),
         Work::Declare(query, columns) => Root::Declare(planner.query(&query)?, columns),
         Work::Write(write) => Root::Write(planner.write(write)?),
-        Work::Load(load) => Root::Load(Load::new(load, &mut reentry, catalog).into()),
+        Work::Load(load) => {
+            Root::Load(Load::new(load, &mut planner.plan_context.reentry, catalog).into())
+        }
         Work::Utility => Root::Utility,
     };
     let facts = std::mem::take(&mut planner.facts);
     let mut plan_context = planner.finish()?;
     plan_context.takes_explicit_locks = takes_explicit_locks;
     plan_context.reads_definitions = reads_definitions;
-    plan_context.reentry.add(reentry);
     interplay::survey(&root, &mut plan_context);
     plan_context.basis = Basis::of(&root, &plan_context);
     let written = written_by(&root, &plan_context);

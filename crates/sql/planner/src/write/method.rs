@@ -38,7 +38,11 @@ impl Planner {
         let overlap = self.uses.overlap(table.root());
         self.plan_context.goes_row_by_row |=
             self.locks_between_changes(&kind, returning.as_deref(), overlap);
-        let must_see_rows = overlap.is_read || firings.is_some() || table.partitioning.is_some();
+        // Shards change a whole batch before its indexes follow, and no routine may see that.
+        let must_see_rows = overlap.is_read
+            || self.plan_context.reentry.is_between_rows && returning.is_some()
+            || firings.is_some()
+            || table.partitioning.is_some();
         let tag: fn(_) -> _ = match kind {
             WriteKind::Insert(_) => CommandTag::Insert,
             WriteKind::Update(..) => CommandTag::Update,

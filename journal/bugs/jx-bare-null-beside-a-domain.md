@@ -1,6 +1,6 @@
 # A polymorphic function refuses a bare NULL beside a value of a NOT NULL domain
 
-Status: open
+Status: mended
 
 **Found by.** A tester of the SQL fixes, who had not written them.
 
@@ -8,8 +8,6 @@ Status: open
 
 **Cause.** The null is given the domain, and is checked before the call. PostgreSQL probably inlines the function, and so never comes to the check.
 
-**What was tried.** No fix. [Nulls that have the domain already](jx-null-of-a-domain-checked-again.md) pass as results.
+**Fix.** A bare null is not checked as it enters a quoted body in SQL, which PostgreSQL would put in place of its call. If the body does use the null, PostgreSQL gives `23502` and Ledgerline the null. No row takes it.
 
-**Test.** `./dev known-bugs a_polymorphic_function_takes`.
-
-**For users.** Cast the other argument to its base type.
+**Test.** `tests/sql/postgres/routine_calls.slt`.

@@ -1,6 +1,6 @@
 # Rows that RETURN NEXT has gathered keep a label's old name
 
-Status: open
+Status: mended
 
 **Found by.** A tester of the SQL fixes, who had not written them.
 
@@ -8,8 +8,6 @@ Status: open
 
 **Cause.** [Only variables are relabelled](gx-variable-keeps-a-renamed-label.md).
 
-**What was tried.** No fix.
+**Fix.** A set is relabelled as its function ends, if the catalog has changed.
 
-**Test.** `./dev known-bugs gathered_rows_follow`.
-
-**For users.** Rename a label in a statement of its own.
+**Test.** `tests/sql/postgres/routine_calls.slt`.

@@ -1,6 +1,6 @@
 # A LIMIT does not stop a set-returning SQL function
 
-Status: open
+Status: mended
 
 **Found by.** A tester of clients.
 
@@ -8,8 +8,6 @@ Status: open
 
 **Cause.** `run_sql_body` in `engine/src/execute/routine/sql.rs` reads the last query whole. PostgreSQL reads it a row at a time when the call is in a select list.
 
-**What was tried.** No fix. A call would have to stay open between rows, with its role and its settings.
+**Fix.** In a select list, a last query that calls anything volatile is opened as a cursor. The function is entered again for each row, with its role and settings. Any other is still read whole, which keeps a locking query's retries.
 
-**Test.** `./dev known-bugs a_limit_stops`.
-
-**For users.** Put the `LIMIT` in the function's own query.
+**Test.** `tests/sql/postgres/routine_calls.slt`.

@@ -1,6 +1,6 @@
 # A routine loses its argument's collation
 
-Status: open
+Status: mended
 
 **Found by.** A tester of clients.
 
@@ -8,8 +8,6 @@ Status: open
 
 **Cause.** `ValueType` in `binder/src/routine/types.rs` has no collation, so parameters and variables get the database's.
 
-**What was tried.** No fix. A call would have to carry its collation, also where an index stores it, and a body would be bound once for each collation.
+**Fix.** From version 7 a call carries its arguments' collation, and its variables take that. It does so only if the locale differs from the database's, so that other stored calls stay as they are.
 
-**Test.** `./dev known-bugs a_routine_takes`.
-
-**For users.** Write `COLLATE` in the body.
+**Test.** `tests/sql/postgres/routine_calls.slt`.

@@ -1,6 +1,6 @@
 # A variable of days reads a bare number as seconds
 
-Status: open
+Status: mended
 
 **Found by.** A tester of the SQL fixes, who had not written them.
 
@@ -8,8 +8,6 @@ Status: open
 
 **Cause.** The right side is evaluated with no knowledge of its target, and is then converted.
 
-**What was tried.** No fix. The literal would have to be bound with its target's type.
+**Fix.** A literal that is assigned is read by the fields of its target, through domains, fields and elements.
 
-**Test.** `./dev known-bugs a_variable_of_days`.
-
-**For users.** Write the unit: `'3 days'`.
+**Test.** `tests/sql/postgres/routine_calls.slt`.

@@ -1,13 +1,13 @@
 # M4. asyncpg cannot read a composite that has a field of a domain
 
-Status: open
+Status: mended
 
 **Found by** a tester of drivers.
 
-**How it shows.** `OutdatedSchemaCacheError`, every time.
+**How it showed.** `OutdatedSchemaCacheError`, every time.
 
 **Cause.** A binary row labels such a field with its base type, while `pg_attribute` has the domain.
 
-**Fix.** None has been tried yet. A row's fields must carry their domains to the wire, and those of arrays too.
+**Fix.** Once a value is written and in the client's encoding, its fields are given their declared types from the statement's catalog. Carrying domains in values would have changed stored rows.
 
-**Test.** The case `a_binary_row_names_the_types_that_the_catalog_gives_its_fields` is expected to fail.
+**Test.** The case `a_binary_row_names_the_types_that_the_catalog_gives_its_fields`.

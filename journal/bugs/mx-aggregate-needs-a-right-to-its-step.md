@@ -1,6 +1,6 @@
 # An aggregate's caller needs EXECUTE on its transition function
 
-Status: open
+Status: mended
 
 **Found by.** A tester of the SQL fixes, who had not written them.
 
@@ -8,8 +8,6 @@ Status: open
 
 **Cause.** The transition function is called like any other, as the caller.
 
-**What was tried.** No fix.
+**Fix.** The aggregate's owner must be allowed its functions. They still run as the caller.
 
-**Test.** `./dev known-bugs an_aggregates_caller`.
-
-**For users.** Grant `EXECUTE` on the aggregate's functions too.
+**Test.** `tests/sql/postgres/routine_calls.slt`.

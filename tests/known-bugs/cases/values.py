@@ -1,5 +1,6 @@
 """Values must pass their types' checks, and reach clients and triggers whole."""
 
+import struct
 from decimal import Decimal
 
 from rig import case, expect
@@ -64,24 +65,56 @@ def a_polymorphic_function_holds_its_result_to_the_domain_that_it_was_given(db):
         expect(seen == (Decimal("33.33"), "23514"), f"declared as {ty}, a third of 100.00, and the error of a negative result: {seen}")
 
 
+def types_in_row(value):
+    """The type and the bytes of each field of a binary row."""
+    at, fields = 4, []
+    while at < len(value):
+        oid, length = struct.unpack_from(">Ii", value, at)
+        fields.append((oid, value[at + 8 : at + 8 + max(length, 0)]))
+        at += 8 + max(length, 0)
+    return fields
+
+
 @case("promise")
 def a_binary_row_names_the_types_that_the_catalog_gives_its_fields(db):
-    """`record_bytes` (types/src/wire/binary.rs) labels a field of a domain with the base type, while pg_attribute has the domain.
-    asyncpg compares the two, so it can never read such a composite value or whole row: OutdatedSchemaCacheError."""
+    """asyncpg compares the two. It holds at any depth, in any encoding, and for a cursor that is held."""
+    session = db.session(client_encoding="LATIN1")
+    session(
+        "CREATE DOMAIN amount AS numeric(19, 4); CREATE DOMAIN word AS text",
+        "CREATE TYPE priced AS (value amount, name word, earlier amount[], missing amount, plain int)",
+        "CREATE TABLE offers (price priced); INSERT INTO offers VALUES (ROW(1.5, 'é', '{2}', NULL, 3))",
+        "DECLARE held CURSOR WITH HOLD FOR SELECT price FROM offers",
+    )
+    listed = [it for (it,) in session("SELECT atttypid::int FROM pg_attribute WHERE attrelid = 'priced'::regclass AND attnum > 0 ORDER BY attnum")]
+    ways = {
+        "SELECT price FROM offers": lambda it: it,
+        "FETCH held": lambda it: it,
+        "SELECT offers FROM offers": lambda it: types_in_row(it)[0][1],
+        "SELECT ROW(1, price) FROM offers": lambda it: types_in_row(it)[1][1],
+        "SELECT ARRAY[NULL, price] FROM offers": lambda it: it[28:],
+    }
+    for query, unwrap in ways.items():
+        fields = types_in_row(unwrap(session.connection.pgconn.exec_params(query.encode(), [], result_format=1).get_value(0, 0)))
+        expect([it[0] for it in fields] == listed, f"{query} gives {fields}, and pg_attribute {listed}")
+        expect(fields[1][1] == b"\xe9" and fields[2][1][8:12] == listed[0].to_bytes(4, "big"), fields)
+
+
+@case("promise", seconds=600)
+def an_after_trigger_lets_a_large_update_through(db):
+    """Firings that would fill a statement's memory go to disk, and keep their rows and their order among those that stay."""
     session = db.session()
-    session("CREATE DOMAIN amount AS numeric(19, 4)", "CREATE TYPE priced AS (value amount, currency text)")
-    [(listed,)] = session("SELECT atttypid::int FROM pg_attribute WHERE attrelid = 'priced'::regclass AND attname = 'value'")
-    value = session.connection.pgconn.exec_params(b"SELECT ROW(1.5, 'EUR')::priced", [], result_format=1).get_value(0, 0)
-    sent = int.from_bytes(value[4:8], "big")
-    expect(sent == listed, f"the value says type {sent}, and pg_attribute {listed}")
-
-
-@case("promise")
-def an_after_trigger_lets_a_large_update_through(db, timing="AFTER"):
-    """Context::fire_later (sql/engine/src/execute/trigger.rs) keeps the whole old and new row of each firing in memory until the statement
-    ends. So with any AFTER ... FOR EACH ROW trigger, an UPDATE of 250 MB gets 53200 at the default --memory of one thread. limits.md says that
-    UPDATE streams, and does not list these among what a statement holds. With a BEFORE trigger it succeeds."""
-    s = db.session()
-    s("CREATE TABLE t (id int PRIMARY KEY, n int, body text)", "INSERT INTO t SELECT generate_series(1, 250000), 0, repeat('x', 1000)")
-    s("CREATE FUNCTION idle() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN NEW; END $$")
-    s(f"CREATE TRIGGER idle {timing} UPDATE ON t FOR EACH ROW EXECUTE FUNCTION idle()", "UPDATE t SET n = 1")
+    session(
+        "CREATE TABLE t (id int PRIMARY KEY, n int, body text); CREATE SEQUENCE turn; CREATE TABLE log (turn int, name name, id int, sound bool)",
+        "INSERT INTO t SELECT generate_series(1, 2800), 0, repeat('x', 100000)",
+        """CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+           INSERT INTO log VALUES (nextval('turn'), TG_NAME, NEW.id, (OLD.n, NEW.n, length(NEW.body)) = (0, NEW.id, 100000)); RETURN NULL; END $$""",
+        "CREATE TRIGGER a AFTER UPDATE ON t FOR EACH ROW EXECUTE FUNCTION note()",
+        "CREATE CONSTRAINT TRIGGER b AFTER UPDATE ON t DEFERRABLE FOR EACH ROW WHEN (NEW.id % 100 = 0) EXECUTE FUNCTION note()",
+        "CREATE TRIGGER c AFTER UPDATE ON t EXECUTE FUNCTION note()",
+        "UPDATE t SET n = id",
+    )
+    fired = session("SELECT name, id, sound FROM log ORDER BY turn")
+    ids = [it[1] for it in fired if it[0] == "a"]
+    expect(sorted(ids) == list(range(1, 2801)), f"{len(ids)} rows fired")
+    in_order = [(name, it, True) for it in ids for name in ("a" if it % 100 else "ab")]
+    expect(fired == [*in_order, ("c", None, None)], "the firings came in another order, or with other rows")

@@ -4,6 +4,7 @@
 //! or classes. Such a function is bound as its twin for the collation's locale. As in PostgreSQL,
 //! whatever compares text still needs its operands to agree on one.
 
+use catalog::{Body, Routine};
 use parser::ast::Expression;
 use types::{Collation, Expr, Function, Locale, Operation, SqlError, SqlState, Type};
 
@@ -154,6 +155,22 @@ impl Scope<'_> {
             Operation::Compare(_) => collation.check_comparable().map(|()| operation),
             other => Ok(other),
         }
+    }
+
+    /// What the variables of `routine` have, if its arguments agreed on `collation` and that makes a
+    /// difference. As in PostgreSQL, a standard body keeps the default, with which it was bound.
+    pub(crate) fn collation_inside(
+        &self,
+        routine: &Routine,
+        collation: Derivation,
+    ) -> Option<Collation> {
+        let (Derivation::Implicit(given) | Derivation::Explicit(given)) = collation else {
+            return None;
+        };
+        (given.locale()? != self.resolver.locale()
+            && !matches!(routine.body, Body::Standard { .. })
+            && self.resolver.cluster_version() >= base::ClusterVersion::V7)
+            .then_some(given)
     }
 
     fn locale_for(&self, function: Function, collation: Derivation) -> Bound<Locale> {

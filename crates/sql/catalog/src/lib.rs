@@ -14,6 +14,7 @@
 
 mod acl;
 mod acl_item;
+mod binary_rows;
 mod bindings;
 mod catalog;
 mod cluster;

@@ -188,6 +188,9 @@ pub trait RowSink {
     /// Says how to show the rows that follow, which the statement may have changed since it began.
     fn restyle(&mut self, _: Rc<Style>) {}
 
+    /// Says what defines the composite types in the rows that follow.
+    fn define_by(&mut self, _: &Rc<catalog::Catalog>) {}
+
     fn audience(&self) -> Audience {
         Audience::Engine
     }

@@ -89,6 +89,18 @@ pub struct SetCall {
     pub call: Expr,
     /// If more than 1, each value is a record, whose fields are the columns.
     pub width: usize,
+    /// Whether it stands in a select list. One in FROM runs to its end before it gives a row.
+    pub is_lazy: bool,
+}
+
+impl SetCall {
+    pub(crate) fn in_from(call: Expr, width: usize) -> Self {
+        Self {
+            call,
+            width,
+            is_lazy: false,
+        }
+    }
 }
 
 /// Its row is the left row, then the right. A cross join is an inner one with no condition.

@@ -191,7 +191,7 @@ fn heeds_style(routine: &Routine, names: &Namespace) -> Bound<bool> {
     let ([statement], Some(types)) = (&statements[..], types.collect()) else {
         return Ok(true);
     };
-    let mut bound = bind_in_body(statement, routine, types, names)?;
+    let mut bound = bind_in_body(statement, routine, (types, None), names)?;
     let converts_by_style = match (
         bound.description.columns.as_deref(),
         routine.returns.pattern(),

@@ -34,7 +34,7 @@ impl Scope<'_> {
                     outputs.push(output);
                     columns.push(column);
                 }
-                calls.push(SetCall { call, width: 1 });
+                calls.push(SetCall::in_from(call, 1));
             };
             let defined = self.routine_with_columns(call, definitions)?;
             if defined.is_none()
@@ -62,7 +62,7 @@ impl Scope<'_> {
             let (call, own) = self.function_columns(&name, value)?;
             is_scalar = written.len() == 1 && !ordinality && own.len() == 1;
             let count = own.len();
-            calls.push(SetCall { call, width: count });
+            calls.push(SetCall::in_from(call, count));
             outputs.extend((width..width + count).map(Expr::Column));
             width += count;
             columns.extend(own);

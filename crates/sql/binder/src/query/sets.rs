@@ -94,7 +94,11 @@ pub fn expand_sets(mut input: Relation, exprs: &mut [Expr]) -> Bound<Relation> {
                 Some(Expr::Column(first + position))
             });
         }
-        let calls = calls.into_iter().map(|call| SetCall { call, width: 1 });
+        let calls = calls.into_iter().map(|call| SetCall {
+            call,
+            width: 1,
+            is_lazy: true,
+        });
         input = Relation::ProjectSet(Box::new(ProjectSet {
             input,
             calls: calls.collect(),

@@ -4,7 +4,8 @@ use catalog::{Column, Extent, Parameter, Privileges, Routine, RoutineKind, Routi
 use parser::ast::{Call, CallArguments, Expression, QualifiedName, TypeName};
 use types::signature::{self, Pattern};
 use types::{
-    Expr, Function, Modifier, Operation, RoutineCall, Service, SqlError, SqlState, Type, Value,
+    Collation, Expr, Function, Modifier, Operation, RoutineCall, Service, SqlError, SqlState, Type,
+    Value,
 };
 
 use super::overloads::{Reading, choose, passed};
@@ -22,6 +23,7 @@ struct Applied {
     returns: Type,
     modifier: Option<Modifier>,
     outputs: Vec<ResultColumn>,
+    collation: Option<Collation>,
 }
 
 impl Scope<'_> {
@@ -148,6 +150,7 @@ impl Scope<'_> {
             returns: applied.returns,
             returns_set: routine.returns_set,
             is_volatile: routine.is_volatile(),
+            collation: applied.collation,
         };
         let expr = Expr::Apply(Operation::Service(Service::Routine(call)), applied.operands);
         let modifier = if routine.returns_outputs() {
@@ -164,6 +167,7 @@ impl Scope<'_> {
     fn apply_routine(&mut self, reading: &Reading, arguments: Vec<Typed>) -> Bound<Applied> {
         let (routine, parameters) = (&*reading.routine, passed(&reading.routine));
         self.need_to_call(routine);
+        let collation = self.collation_inside(routine, Derivation::among(&arguments)?);
         let (mut patterns, mut types) = (reading.patterns.clone(), types_of(&arguments));
         let domains = self.domains_given(&patterns, &arguments);
         let modifier_of = |ty: RoutineType| ty.modifier().or(domain_for(ty.pattern(), &domains));
@@ -187,7 +191,9 @@ impl Scope<'_> {
                 modifier: domain,
                 ..ResultColumn::new(&types::Field::unnamed(place, ty).name, ty)
             });
-            let is_fitted = given.iter().all(|it| it.ty.is_some())
+            let is_fitted = given
+                .iter()
+                .all(|it| it.ty.is_some() || is_spared(it, routine))
                 && (!given.is_empty() || self.marks_omissions);
             let operand = match reading.gathers && place + 1 == parameters.len() {
                 true => self.gathered(parameter, ty, given)?,
@@ -201,20 +207,18 @@ impl Scope<'_> {
         if routine.is_polymorphic() {
             operands.extend(template(&fields)?);
         }
-        let outputs = routine
-            .outputs()
-            .zip(routine.output_names())
-            .map(|(it, name)| {
-                Ok(ResultColumn {
-                    modifier: modifier_of(it.ty),
-                    ..ResultColumn::new(&name, settle(it.ty.pattern())?)
-                })
-            });
+        let outputs = (routine.outputs().zip(routine.output_names())).map(|(it, name)| {
+            Ok(ResultColumn {
+                modifier: modifier_of(it.ty),
+                ..ResultColumn::new(&name, settle(it.ty.pattern())?)
+            })
+        });
         Ok(Applied {
             operands,
             outputs: outputs.collect::<Bound<_>>()?,
             returns: settle(routine.returns.pattern())?,
             modifier: modifier_of(routine.returns),
+            collation,
         })
     }
 
@@ -361,7 +365,7 @@ impl Scope<'_> {
     }
 
     /// CALL is bound as a query of one row: the procedure's OID; for each output, the slot of the
-    /// variable that was given for it, or null; and the operands of the call.
+    /// variable that was given for it, or null; the name of its collation, or null; and the operands of the call.
     pub(crate) fn procedure_call(
         &mut self,
         call: &Call,
@@ -399,13 +403,20 @@ impl Scope<'_> {
             outputs,
             returns: _,
             modifier: _,
+            collation,
         } = self.apply_routine(&reading, arguments)?;
+        row.push(Expr::Constant(collation.map(Collation::name).into()));
         row.extend(operands);
         Ok((
             Work::Select(Relation::unit().project(row)),
             Some(outputs).filter(|it| !it.is_empty()),
         ))
     }
+}
+
+/// PostgreSQL puts a body in SQL in place of its call, and so checks no null that it leaves unused.
+fn is_spared(argument: &Typed, routine: &Routine) -> bool {
+    argument.expr == Expr::Constant(Value::Null) && matches!(routine.body, catalog::Body::Sql(_))
 }
 
 /// The domain that a polymorphic type stands for, if all the arguments that are tied to it have that one.
@@ -479,9 +490,9 @@ pub fn support_call(
                     routine,
                 };
                 let applied = scope.apply_routine(&reading, arguments)?;
-                // Its name was looked up when the aggregate was made.
+                // Its name was looked up when the aggregate was made, whose owner answers for the call.
                 let uses = &mut scope.needs.uses;
-                uses.retain(|it| !matches!(it.what, catalog::Use::Object(_, Privileges::USAGE, _)));
+                uses.retain(|it| !matches!(it.what, catalog::Use::Object(object, right, _) if right == Privileges::USAGE || object == *oid));
                 scope.result_of_routine(&reading.routine, applied)?
             }
         };

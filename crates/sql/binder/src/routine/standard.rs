@@ -30,10 +30,13 @@ pub struct BoundBody {
 pub fn bind_in_body(
     statement: &Statement,
     routine: &Routine,
-    types: Vec<ValueType>,
+    (types, collation): (Vec<ValueType>, Option<types::Collation>),
     names: &Namespace,
 ) -> Bound<BoundStatement> {
-    let inputs = Inputs::of_routine(Environment::of_inputs(routine, types));
+    let inputs = Inputs::of_routine(Environment {
+        collation,
+        ..Environment::of_inputs(routine, types)
+    });
     let Body::Standard {
         search_path,
         mentions,

@@ -3,13 +3,13 @@
 use catalog::{Oid, Relation as Stored, Routine};
 use parser::ast::plpgsql::{Precedence, Slot};
 use parser::ast::{ColumnName, QualifiedName};
-use types::{Expr, Operation, Service, SqlError, SqlState};
+use types::{Collation, Expr, Operation, Service, SqlError, SqlState};
 
 use super::ValueType;
 use crate::algebra::{ProjectSet, Relation, SetCall};
 use crate::query::{Query, Views};
 use crate::scope::{Scope, Typed};
-use crate::{Bound, ResultColumn};
+use crate::{Bound, Derivation, ResultColumn};
 
 /// What a statement can name because it stands in a routine.
 #[derive(Default)]
@@ -23,6 +23,8 @@ pub struct Environment {
     pub precedence: Precedence,
     /// A trigger's table, and the names of its old and its new transition table.
     pub transition_tables: Option<(Oid, [Option<String>; 2])>,
+    /// That of the call, which each variable of text has.
+    pub collation: Option<Collation>,
 }
 
 pub struct VariableName {
@@ -46,6 +48,7 @@ impl Environment {
             types,
             precedence: Precedence::Column,
             transition_tables: None,
+            collation: None,
         }
     }
 
@@ -84,7 +87,8 @@ impl Scope<'_> {
     }
 
     fn variable(&mut self, slot: Slot) -> Typed {
-        let whole = &self.environment().expect("it was found there").types[slot];
+        let environment = self.environment().expect("it was found there");
+        let (whole, collation) = (&environment.types[slot], environment.collation);
         let (ty, modifier) = (whole.ty, whole.modifier);
         let column = |(name, it): (String, ValueType)| ResultColumn {
             modifier: it.modifier,
@@ -95,6 +99,7 @@ impl Scope<'_> {
             modifier: columns.map_or(modifier, |it| self.record_modifier(it)),
             ..Typed::new(Expr::Parameter(self.inputs.parameter_for(slot, ty)), ty)
         }
+        .deriving(collation.map_or(Derivation::None, Derivation::Implicit))
     }
 
     /// `$1` or its like, if the statement is in a routine.
@@ -187,7 +192,7 @@ impl Scope<'_> {
         let call = Expr::Apply(Operation::Service(Service::TransitionRows), vec![is_new]);
         let records = ProjectSet {
             input: Relation::unit(),
-            calls: vec![SetCall { call, width: 1 }],
+            calls: vec![SetCall::in_from(call, 1)],
             ordinality: false,
         };
         let fields =

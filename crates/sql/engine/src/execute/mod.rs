@@ -17,6 +17,7 @@ mod permitted;
 mod routine;
 mod services;
 mod spill;
+mod spilled_firings;
 mod stream;
 mod subquery;
 mod tailor;

@@ -2,7 +2,7 @@
 //! transaction if they are deferred. The actions of foreign keys add to their statement's queue.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -16,6 +16,7 @@ use parser::ast::plpgsql::TRIGGER_VARIABLES;
 use planner::{Departure, PlanContext};
 use types::{Array, SqlError, Type, Value};
 
+use super::spilled_firings::SpilledFirings;
 use super::{Context, Executor, Run};
 use crate::{CommandTag, Failure, RowSink, SessionState};
 
@@ -46,6 +47,10 @@ pub struct TransitionTables(RefCell<[Vec<Value>; 2]>);
 pub struct TriggerQueue {
     open: Vec<OpenEvent>,
     waiting: BTreeMap<u64, Firing>,
+    /// What the firings for rows among those take.
+    waiting_bytes: usize,
+    /// The later ones that cannot be deferred and read no transition table, once that is too much.
+    spilled: Option<Box<SpilledFirings>>,
     last_place: u64,
     /// The firings before this place count as having happened.
     reached: u64,
@@ -285,16 +290,62 @@ impl Context<'_> {
         Ok(())
     }
 
-    pub(super) fn fire_later(&self, firing: Firing) -> Result<(), SqlError> {
-        self.retain(firing.size_bytes())?;
-        self.run.triggers.borrow_mut().push(firing);
+    pub(super) async fn fire_later(&self, firing: Firing) -> Result<(), SqlError> {
+        let is_plain = firing.transition_tables.is_none() && firing.definition().deferral.is_none();
+        if is_plain && self.run.triggers.borrow().waiting_bytes > self.executor.run_bytes() {
+            return Box::pin(self.spill(firing)).await;
+        }
+        let bytes = firing.size_bytes();
+        self.retain(bytes)?;
+        let mut queue = self.run.triggers.borrow_mut();
+        queue.waiting_bytes += bytes;
+        queue.push(firing);
         Ok(())
+    }
+
+    async fn spill(&self, firing: Firing) -> Result<(), SqlError> {
+        let (place, spilled) = {
+            let mut queue = self.run.triggers.borrow_mut();
+            queue.last_place += 1;
+            (queue.last_place, queue.spilled.take())
+        };
+        let mut spilled =
+            spilled.unwrap_or_else(|| SpilledFirings::new(&self.executor.spill_resources()).into());
+        let added = spilled.add(place, firing).await;
+        match self.run.triggers.borrow_mut().spilled.replace(spilled) {
+            None => added,
+            Some(_) => Err(SqlError::internal("two firings were queued at once")),
+        }
     }
 
     /// For the end of the statement. As in PostgreSQL, what is deferred is set aside before any fires.
     pub(super) async fn fire_waiting(&self) -> Result<(), Failure> {
-        let waiting = std::mem::take(&mut self.run.triggers.borrow_mut().waiting);
-        for firing in self.defer_firings(waiting.into_values().collect())? {
+        let (waiting, spilled) = {
+            let mut queue = self.run.triggers.borrow_mut();
+            queue.waiting_bytes = 0;
+            (std::mem::take(&mut queue.waiting), queue.spilled.take())
+        };
+        let mut held = VecDeque::from(self.defer_firings(waiting, |it| &it.1)?);
+        if let Some(spilled) = spilled {
+            Box::pin(self.fire_spilled(*spilled, &mut held)).await?;
+        }
+        for (_, firing) in held {
+            self.fire(&firing).await?;
+        }
+        Ok(())
+    }
+
+    /// Fires each after those of `held` that come before it.
+    async fn fire_spilled(
+        &self,
+        spilled: SpilledFirings,
+        held: &mut VecDeque<(u64, Firing)>,
+    ) -> Result<(), Failure> {
+        let mut spilled = spilled.finish().await?;
+        while let Some((place, firing)) = spilled.next().await? {
+            while let Some((_, earlier)) = held.pop_front_if(|it| it.0 < place) {
+                self.fire(&earlier).await?;
+            }
             self.fire(&firing).await?;
         }
         Ok(())

@@ -35,6 +35,7 @@ impl Context<'_> {
         }
         self.note_if_final();
         sink.restyle(self.session_state.variables.style());
+        sink.define_by(&self.run.catalog);
         sink.rows(rows).await
     }
 

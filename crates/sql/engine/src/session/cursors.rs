@@ -293,6 +293,10 @@ impl Session {
                 self.session_state.effects.note(Effect::MovedHeldCursor);
             }
         }
+        let has_composites = cursor.columns.iter().any(|it| it.ty.scalar().is_row());
+        if has_composites && cursor.definitions.is_none() {
+            sink.define_by(&Box::pin(self.todays_catalog()).await?);
+        }
         let mut rows = cursor.take_rows()?;
         sink.columns(&cursor.columns);
         let passed = self.read(&mut rows, to_pass, &mut Nowhere).await?;

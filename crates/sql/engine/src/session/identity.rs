@@ -154,7 +154,7 @@ impl Session {
         )?)
     }
 
-    async fn todays_catalog(&self) -> Result<Rc<Catalog>, Failure> {
+    pub(super) async fn todays_catalog(&self) -> Result<Rc<Catalog>, Failure> {
         let catalogs = &self.engine.executor().catalogs;
         let (latest, _) = catalogs.latest(self.session_state.database_oid).await?;
         Ok(self.session_state.draft.borrow().over(&latest))

@@ -453,6 +453,10 @@ impl<S: RowSink> RowSink for Holding<'_, S> {
         }
     }
 
+    fn define_by(&mut self, catalog: &Rc<catalog::Catalog>) {
+        self.sink.define_by(catalog);
+    }
+
     fn audience(&self) -> crate::Audience {
         self.sink.audience()
     }

@@ -107,6 +107,21 @@ pub struct Sql {
     pub site: usize,
 }
 
+impl Sql {
+    /// Its text, if it selects just one string literal.
+    pub fn literal(&self) -> Option<&str> {
+        use super::{Expression, Literal, Output, QueryBody};
+        if let Statement::Select(query) = &*self.statement
+            && let QueryBody::Select(select) = &query.body
+            && let [Output::Expression { expression, .. }] = &select.outputs[..]
+            && let Expression::Literal(Literal::String(text)) = expression
+        {
+            return Some(text);
+        }
+        None
+    }
+}
+
 #[derive(Debug)]
 pub struct Block {
     pub line: usize,

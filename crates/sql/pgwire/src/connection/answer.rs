@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::rc::Rc;
 
 use base::waiting;
+use catalog::Catalog;
 use engine::{Audience, Charge, LateRows, ResultColumn, RowSink, Severity};
 use smallvec::SmallVec;
 use types::time::Style;
@@ -23,6 +24,7 @@ pub trait Shape {
     fn columns(&mut self, columns: &[ResultColumn], replies: &mut Replies);
     fn row(&mut self, row: &[Value], replies: &mut Replies) -> Result<(), SqlError>;
     fn restyle(&mut self, style: Rc<Style>);
+    fn define_by(&mut self, catalog: &Rc<Catalog>);
 
     /// See [`Audience::ClientOfUtility`].
     fn is_of_a_utility(&self) -> bool {
@@ -110,6 +112,10 @@ impl<S: Shape> RowSink for Answer<'_, S> {
         self.shape.restyle(style);
     }
 
+    fn define_by(&mut self, catalog: &Rc<Catalog>) {
+        self.shape.define_by(catalog);
+    }
+
     fn audience(&self) -> Audience {
         match self.shape.is_of_a_utility() {
             true => Audience::ClientOfUtility,
@@ -158,12 +164,17 @@ impl Shape for Encoder {
     fn restyle(&mut self, style: Rc<Style>) {
         self.style = style;
     }
+
+    fn define_by(&mut self, catalog: &Rc<Catalog>) {
+        self.catalog = Some(catalog.clone());
+    }
 }
 
 /// Ordinary rows.
 pub struct Rows<'a> {
     formats: &'a Formats,
     style: Rc<Style>,
+    catalog: Option<Rc<Catalog>>,
     types: SmallVec<[Type; 16]>,
     destination: Destination,
     pub is_of_a_utility: bool,
@@ -187,6 +198,7 @@ impl<'a> Rows<'a> {
         Self {
             formats,
             style,
+            catalog: None,
             types: SmallVec::new(),
             destination,
             is_of_a_utility: false,
@@ -209,6 +221,7 @@ impl<'a> Rows<'a> {
         Self {
             formats,
             style,
+            catalog: None,
             types: SmallVec::new(),
             destination,
             is_of_a_utility: false,
@@ -235,6 +248,10 @@ impl Shape for Rows<'_> {
         self.style = style;
     }
 
+    fn define_by(&mut self, catalog: &Rc<Catalog>) {
+        self.catalog = Some(catalog.clone());
+    }
+
     fn gap(&mut self, rows: LateRows) -> Option<Gap> {
         if !rows.are_cheap_to_show() {
             return None;
@@ -244,9 +261,10 @@ impl Shape for Rows<'_> {
         }
         let (types, formats, style) =
             (self.types.clone(), self.formats.clone(), self.style.clone());
+        let catalog = self.catalog.clone();
         Some(Box::new(move |echoes, replies| {
             for row in rows.resolve(echoes)? {
-                replies.data_row(&row, &types, &formats, &style)?;
+                replies.data_row(&row, &types, &formats, (&style, catalog.as_deref()))?;
             }
             Ok(())
         }))
@@ -285,6 +303,11 @@ impl Shape for Rows<'_> {
                     .with_hint("Fetch without a row limit, or use LIMIT or COPY."));
             }
         };
-        replies.data_row(row, &self.types, self.formats, &self.style)
+        replies.data_row(
+            row,
+            &self.types,
+            self.formats,
+            (&self.style, self.catalog.as_deref()),
+        )
     }
 }

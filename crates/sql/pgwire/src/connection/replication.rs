@@ -71,7 +71,12 @@ impl Connection<'_> {
         let (types, values): (Vec<_>, Vec<_>) = row.into_iter().map(|it| (ty(&it.1), it.1)).unzip();
         let (replies, formats) = (&mut self.output.replies, Formats::default());
         replies.row_description(&columns, &formats);
-        Ok(replies.data_row(&values, &types, &formats, &self.session.output_style())?)
+        Ok(replies.data_row(
+            &values,
+            &types,
+            &formats,
+            (&self.session.output_style(), None),
+        )?)
     }
 
     async fn send_changes(

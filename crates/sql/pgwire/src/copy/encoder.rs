@@ -15,6 +15,7 @@ use crate::wire::{Bare, Direction, Formats, Replies, put_fields};
 pub struct Encoder {
     dialect: Dialect,
     pub style: Rc<Style>,
+    pub catalog: Option<Rc<catalog::Catalog>>,
     types: Vec<Type>,
     /// Whether each column is always quoted.
     force_quote: Vec<bool>,
@@ -31,6 +32,7 @@ impl Encoder {
         Self {
             dialect,
             style,
+            catalog: None,
             types: Vec::new(),
             force_quote: Vec::new(),
             refusal: None,
@@ -70,7 +72,7 @@ impl Encoder {
                     row,
                     &self.types,
                     &Formats::all(Format::Binary),
-                    &self.style,
+                    (&self.style, self.catalog.as_deref()),
                     self.dialect.encoding(),
                 )
             }

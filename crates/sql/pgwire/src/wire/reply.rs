@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::io::Write;
 
 use bytes::{Buf, BufMut, Bytes};
+use catalog::Catalog;
 use engine::{Block, CommandTag, ResultColumn, Severity};
 use types::time::Style;
 use types::wire::{self, Encoding, Format};
@@ -144,11 +145,11 @@ impl Replies {
         row: &[Value],
         types: &[Type],
         formats: &Formats,
-        style: &Style,
+        shown_by: (&Style, Option<&Catalog>),
     ) -> Result<(), SqlError> {
         let encoding = self.encoding;
         self.try_message(b'D', |out| {
-            put_fields(out, row, types, formats, style, encoding)
+            put_fields(out, row, types, formats, shown_by, encoding)
         })
     }
 
@@ -256,7 +257,7 @@ pub fn put_fields(
     row: &[Value],
     types: &[Type],
     formats: &Formats,
-    style: &Style,
+    (style, catalog): (&Style, Option<&Catalog>),
     encoding: Encoding,
 ) -> Result<(), SqlError> {
     out.put_u16(row.len() as u16);
@@ -271,6 +272,9 @@ pub fn put_fields(
         if let Cow::Owned(converted) = Conversion::To(encoding).value(*ty, format, written)? {
             out.truncate(start);
             put_sized(out, 0, |out| out.extend(converted));
+        }
+        if let (Format::Binary, Some(catalog)) = (format, catalog) {
+            catalog.name_domains(*ty, &mut out[start + size_of::<u32>()..]);
         }
     }
     Ok(())

@@ -120,7 +120,7 @@ impl Planner {
         let input = self.build(&set.input, below);
         let placed = |it: &SetCall| SetCall {
             call: place(&it.call, &input.layout),
-            width: it.width,
+            ..*it
         };
         let operator = ProjectSet {
             input: input.node.clone(),

@@ -252,7 +252,7 @@ impl Planner {
         let shaped = self.lower(&set.input)?;
         let named = |call: &SetCall| SetCall {
             call: shaped.name(&call.call),
-            width: call.width,
+            ..*call
         };
         let width: usize = set.calls.iter().map(|call| call.width).sum();
         let (_, added) = self.new_columns(width + usize::from(set.ordinality));

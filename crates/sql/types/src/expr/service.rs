@@ -80,6 +80,9 @@ pub struct RoutineCall {
     pub returns: Type,
     pub returns_set: bool,
     pub is_volatile: bool,
+    /// That of its arguments, if its locale is not the database's. From version 7.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub collation: Option<crate::Collation>,
 }
 
 /// What is asked of other coordinators or of the shards. `library::statistics` gives each its name in SQL.

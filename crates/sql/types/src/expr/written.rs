@@ -11,11 +11,12 @@ impl Expr {
     }
 
     fn without_additions(self) -> Self {
-        let Self::Apply(operation, operands) = self else {
+        let Self::Apply(mut operation, operands) = self else {
             return self;
         };
         let mut operands = Vec::from_iter(operands.into_iter().map(Self::without_additions));
-        if operation.routine().is_some() {
+        if let Operation::Service(crate::Service::Routine(call)) = &mut operation {
+            call.collation = None;
             // A polymorphic call ends with a record of nulls, and perhaps a modifier for each field.
             let is_number = |it: &Self| matches!(it, Self::Constant(Value::Integer(_)));
             if let Some(last) = operands.iter().rposition(|it| !is_number(it))

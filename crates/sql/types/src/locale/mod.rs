@@ -25,7 +25,7 @@ pub enum Locale {
 }
 
 /// What `COLLATE` may name.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Collation {
     /// The database's.
     Default,

@@ -5,7 +5,7 @@
 //! value that only the commit will bring. The statement is then run again in the ordinary way.
 //! Such a *late* value can be kept in a variable, and returned to the client.
 
-use planner::Plan;
+use planner::{Plan, Root};
 use types::{Direction, Expr, RoutineCall};
 
 use super::nested::Outcome;
@@ -34,6 +34,7 @@ impl Context<'_> {
             )
             .await?;
         sink.restyle(self.session_state.variables.style());
+        sink.define_by(&self.run.catalog);
         match result.late.take() {
             Some(late) => sink.rows_later(late)?,
             None => sink.rows(vec![vec![result.into_value()]]).await?,
@@ -89,5 +90,22 @@ pub(super) enum Needed {
     Later,
     /// As its cursor is fetched.
     AtFetch,
+    /// Likewise if it calls something volatile, and otherwise now.
+    OnDemand,
     Never,
+}
+
+impl Needed {
+    pub(super) fn for_plan(self, plan: &Plan) -> Self {
+        let only_locks =
+            !plan.plan_context.locked.is_empty() && !plan.plan_context.reentry.has_effects;
+        let only_reads = plan.plan_context.targets.is_empty();
+        match (self, &plan.root) {
+            (Self::OnDemand, Root::Query(it)) if it.has_effects && only_reads && !only_locks => {
+                Self::AtFetch
+            }
+            (Self::OnDemand, _) => Self::Later,
+            _ => self,
+        }
+    }
 }

@@ -54,6 +54,7 @@ pub(super) struct Planned {
     pub outlook: Outlook,
     /// The trigger whose transition tables it could name.
     pub trigger: Option<Oid>,
+    pub collation: Option<types::Collation>,
     /// What its parameters stand for, and the types that those had.
     pub variables: Vec<(Slot, ValueType)>,
     /// Its outputs, if it is a query with nothing else.

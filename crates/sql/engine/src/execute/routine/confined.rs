@@ -64,7 +64,11 @@ impl Columns for Confined<'_> {
         let cx = Context::new(executor, &session_state, &run, &mut txn);
         let answer = match (called, operation) {
             (Some(oid), _) => {
-                let call = cx.enter(Invocation::new(oid, operands.to_vec(), catalog)?, None);
+                let collation = operation.routine().and_then(|it| it.collation);
+                let call = cx.enter(
+                    Invocation::new((oid, collation), operands.to_vec(), catalog)?,
+                    None,
+                );
                 let rows = base::effort::block_on(Box::pin(call)).transpose();
                 rows.map_err(|it| it.error)?.map(super::Rows::into_value)
             }

@@ -30,11 +30,12 @@ use binder::ValueType;
 use catalog::{Catalog, Oid, Privileges, Routine, RoutineKind, RoutineType};
 use coordinator::{Reader, Transaction};
 use futures_lite::FutureExt as _;
-use types::{RoutineCall, SqlError, SqlState, Type, Value, signature};
+use types::{Collation, RoutineCall, SqlError, SqlState, Type, Value, signature};
 
 pub use self::cache::Routines;
 use self::cache::{Code, Compiled};
 pub use self::calls::{Calls, SavedCalls};
+use self::nested::Outcome;
 pub use self::open_cursor::Remainder;
 pub use self::rows::Rows;
 use super::trigger::Firing;
@@ -55,6 +56,10 @@ struct Nest<'a> {
     sight: Option<(Reader, Rc<Catalog>)>,
     firing: Option<&'a Firing>,
     may_commit: bool,
+    /// As in [`RoutineCall`].
+    collation: Option<Collation>,
+    /// Who must be allowed to call the routines in its statements, if not the current role.
+    sponsor: Option<Oid>,
 }
 
 /// A value, and the type of the place where it is kept.
@@ -82,7 +87,15 @@ struct Invocation {
     fields: Option<Vec<(String, ValueType)>>,
     /// Whether its caller can wait for a blind commit to learn the result.
     may_return_late: bool,
+    /// Whether it may return a set before it has worked out the rows.
+    may_pause: bool,
+    /// The last query of its body, if it has done so.
+    unread: Option<Box<Outcome>>,
+    collation: Option<Collation>,
 }
+
+/// A call in a select list, whose rows are worked out only as they are asked for.
+pub struct Paused(Invocation);
 
 impl Variable {
     /// A `record` has whatever fields its value has.
@@ -125,7 +138,11 @@ impl Invocation {
     }
 
     /// `operands` are those of a [`RoutineCall`].
-    fn new(oid: Oid, mut operands: Row, catalog: &Rc<Catalog>) -> Result<Self, SqlError> {
+    fn new(
+        (oid, collation): (Oid, Option<Collation>),
+        mut operands: Row,
+        catalog: &Rc<Catalog>,
+    ) -> Result<Self, SqlError> {
         let missing = || {
             let message = format!("function {oid} does not exist");
             SqlError::new(SqlState::UNDEFINED_FUNCTION, message)
@@ -182,6 +199,9 @@ impl Invocation {
             returns,
             fields,
             may_return_late: false,
+            may_pause: false,
+            unread: None,
+            collation,
         })
     }
 }
@@ -195,14 +215,32 @@ impl Context<'_> {
     ) -> Result<Vec<Value>, Failure> {
         let mut results = Vec::with_capacity(calls.len());
         for operands in calls {
-            results.push(self.call(call, operands).await?.into_value());
+            results.push(
+                self.enter(self.invocation(call, operands)?, None)
+                    .await?
+                    .into_value(),
+            );
         }
         Ok(results)
     }
 
-    /// A row of one value for each that the routine returns.
-    pub(super) async fn call(&self, call: RoutineCall, operands: Row) -> Result<Rows, Failure> {
-        self.enter(self.invocation(call, operands)?, None).await
+    /// A row of one value for each that the routine returns, unless it [pauses](Rows::take_rest).
+    pub(super) async fn call_for_set(
+        &self,
+        call: RoutineCall,
+        operands: Row,
+        may_pause: bool,
+    ) -> Result<Rows, Failure> {
+        let invocation = Invocation {
+            may_pause,
+            ..self.invocation(call, operands)?
+        };
+        self.enter(invocation, None).await
+    }
+
+    /// The next row, if there is one.
+    pub(super) async fn resume(&self, paused: Paused) -> Result<Rows, Failure> {
+        self.enter(paused.0, None).await
     }
 
     fn invocation(&self, call: RoutineCall, operands: Row) -> Result<Invocation, SqlError> {
@@ -211,7 +249,7 @@ impl Context<'_> {
         let mut services = self.services();
         services.definer = services.definer.or(self.run.opener);
         services.require(Privileges::EXECUTE, Oid(call.oid))?;
-        Invocation::new(Oid(call.oid), operands, &self.run.catalog)
+        Invocation::new((Oid(call.oid), call.collation), operands, &self.run.catalog)
     }
 
     /// What a trigger's function returns.
@@ -220,7 +258,7 @@ impl Context<'_> {
         function: Oid,
         firing: &Firing,
     ) -> Result<Value, Failure> {
-        let invocation = Invocation::new(function, Row::new(), &self.run.catalog)?;
+        let invocation = Invocation::new((function, None), Row::new(), &self.run.catalog)?;
         Ok(self.enter(invocation, Some(firing)).await?.into_value())
     }
 
@@ -249,6 +287,8 @@ impl Context<'_> {
             sight: (!is_volatile).then(|| (reader(), self.run.catalog.clone())),
             firing,
             may_commit: false,
+            collation: None,
+            sponsor: None,
         };
         let outcome = nest.invoke(invocation).await;
         txn.resume_statement(suspended);
@@ -263,6 +303,7 @@ impl Nest<'_> {
             if routine.traits.is_strict && invocation.arguments.iter().any(Value::is_null) {
                 return Ok(Rows::default());
             }
+            self.collation = invocation.collation;
             let frame = self.session_state.calls.enter(self.caller, self.firing)?;
             if self.firing.is_none() {
                 let (actor, other) = (

@@ -122,7 +122,7 @@ impl<'a> Nest<'a> {
             .map(|it| it.trigger);
         let suits = |it: &Planned| {
             it.outlook == outlook
-                && it.trigger == trigger
+                && (it.trigger, it.collation) == (trigger, self.collation)
                 && it
                     .variables
                     .iter()
@@ -152,6 +152,7 @@ impl<'a> Nest<'a> {
                 plan: plan.into(),
                 outlook,
                 trigger,
+                collation: self.collation,
                 variables,
                 simple,
                 touches_data,
@@ -252,6 +253,10 @@ impl<'a> Nest<'a> {
                 .await
                 .map(|()| Outcome::nothing());
         }
+        let source = Source {
+            needed: source.needed.for_plan(&planned.plan),
+            ..source
+        };
         self.check_blind(&planned.plan, source.needed)?;
         let (planned, permitted) = self.begin(planned, source).await?;
         if let Some(Statement::Definition(it)) = source.statement
@@ -436,8 +441,10 @@ impl<'a> Nest<'a> {
         parameters: &'p Parameters,
     ) -> impl Fn(&Transaction) -> Run + use<'a, 'p> {
         let (sight, firing) = (self.sight.as_ref().map(|it| it.0.clone()), self.firing);
+        let sponsor = self.sponsor;
         move |txn| {
             let mut run = Run::new(plan, parameters, txn);
+            run.opener = sponsor;
             if let Some(reader) = &sight {
                 run.reader = reader.clone();
             }

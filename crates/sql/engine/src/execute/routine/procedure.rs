@@ -6,7 +6,7 @@ use futures_lite::FutureExt as _;
 use parser::ast::Statement;
 use parser::ast::plpgsql::Heading;
 use parser::ast::{IsolationLevel, SessionStatement, SetScope, TransactionMode};
-use types::{SqlError, SqlState, Value};
+use types::{Collation, SqlError, SqlState, Value};
 
 use super::cache::{Code, Compiled};
 use super::nested::{Outcome, Source};
@@ -48,6 +48,8 @@ impl Executor {
             sight: None,
             firing: None,
             may_commit: session_state.calls.is_at_top_and_alone(),
+            collation: None,
+            sponsor: None,
         }
     }
 
@@ -76,6 +78,7 @@ impl Executor {
             .await?;
         if !outputs.is_empty() {
             sink.restyle(session_state.variables.style());
+            sink.define_by(&plan.plan_context.catalog);
             sink.rows(vec![outputs.into_iter().map(|it| it.1).collect()])
                 .await?;
         }
@@ -143,8 +146,11 @@ impl Nest<'_> {
                 .take(outputs)
                 .map(|it| it.as_integer().map(|it| it as usize)),
         );
+        let collation = call
+            .next()
+            .and_then(|it| Collation::named(it.as_text()?).ok());
         let values = match self
-            .invoke(Invocation::new(oid, call.collect(), &catalog)?)
+            .invoke(Invocation::new((oid, collation), call.collect(), &catalog)?)
             .await?
             .into_value()
         {

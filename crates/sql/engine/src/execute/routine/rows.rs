@@ -11,11 +11,17 @@ pub struct Rows {
     all: Vec<Row>,
     /// In place of those, rows that a blind commit will bring.
     pub(super) late: Option<crate::LateRows>,
+    pub(super) rest: Option<Box<super::Paused>>,
     bytes: usize,
     share: Share,
 }
 
 impl Rows {
+    /// The call that gave them, if it may have more.
+    pub fn take_rest(&mut self) -> Option<Box<super::Paused>> {
+        self.rest.take()
+    }
+
     pub(super) fn push(
         &mut self,
         row: Row,
@@ -34,6 +40,16 @@ impl Rows {
         Self {
             all: vec![row],
             ..Self::default()
+        }
+    }
+
+    /// Gives each label among results of type `ty` the name that it has in `catalog`.
+    pub(super) fn relabel(&mut self, ty: types::Type, catalog: &catalog::Catalog) {
+        for value in self.all.iter_mut().flatten() {
+            base::effort::progress(value.size_bytes());
+            if let Some(renamed) = catalog.relabel(value, ty) {
+                *value = renamed;
+            }
         }
     }
 

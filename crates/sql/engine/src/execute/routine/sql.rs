@@ -1,7 +1,7 @@
 //! Bodies in SQL, and aggregates.
 
 use binder::ValueType;
-use catalog::{Body, Namespace, Support};
+use catalog::{Body, Namespace, Oid, Routine, Support};
 use parser::ast::Statement;
 use types::{Function, Record, SqlError, SqlState, Type, Value};
 
@@ -9,7 +9,7 @@ use super::blind::Needed;
 use super::cache::Site;
 use super::convert::{Typed, fields, is_null_of, sparing};
 use super::nested::{Outcome, Source, numbered};
-use super::{Invocation, Nest, Rows, Variable, in_context};
+use super::{Invocation, Nest, Paused, Rows, Variable, in_context};
 use crate::Failure;
 
 impl Nest<'_> {
@@ -19,23 +19,27 @@ impl Nest<'_> {
         sites: &[Site],
         mut invocation: Invocation,
     ) -> Result<Rows, Failure> {
-        let routine = invocation.routine.clone();
+        let (routine, collation) = (invocation.routine.clone(), self.collation);
         self.may_commit = false;
-        let types =
-            (routine.parameters.iter().zip(&invocation.types)).filter(|it| it.0.mode.is_input());
-        let mut variables = Vec::from_iter(
-            invocation
-                .arguments
-                .drain(..)
-                .zip(types)
-                .map(|(value, it)| Variable::new(value, it.1.clone())),
-        );
-        invocation.note_catalog(&mut variables);
+        let in_last = |it| in_statement(it, &routine, statements.len());
+        if let Some(last) = invocation.unread.take() {
+            return (Box::pin(self.next_result(*last, invocation)).await).map_err(in_last);
+        }
+        let of_last = match invocation.may_pause {
+            true => Needed::OnDemand,
+            false => Needed::Later,
+        };
+        let variables = take_inputs(&mut invocation);
         let (is_void, mut last) = (invocation.returns.ty == Type::Void, None);
         for ((statement, site), number) in statements.iter().zip(sites).zip(1..) {
             let bind = |other: Option<&Statement>, names: &Namespace| {
                 let types = numbered(&variables).types;
-                binder::bind_in_body(other.unwrap_or(statement), &routine, types, names)
+                binder::bind_in_body(
+                    other.unwrap_or(statement),
+                    &routine,
+                    (types, collation),
+                    names,
+                )
             };
             let wants_one = number == statements.len() && !routine.returns_set && !is_void;
             let source = Source {
@@ -47,18 +51,16 @@ impl Nest<'_> {
                 needed: if number < statements.len() {
                     Needed::Never
                 } else {
-                    Needed::Later
+                    of_last
                 },
             };
-            let place = |it| {
-                in_context(
-                    it,
-                    format!("SQL function \"{}\" statement {number}", routine.name),
-                )
-            };
+            let place = |it| in_statement(it, &routine, number);
             last = Some(self.run_or_call(source).await.map_err(place)?);
         }
         match last {
+            Some(last) if last.unread.is_some() => {
+                (Box::pin(self.next_result(last, invocation)).await).map_err(in_last)
+            }
             Some(last) if last.rows.late.is_some() => {
                 let fits = last.count() == Some(1)
                     && matches!(last.columns(), Some([only]) if invocation.may_return_late_as(only.ty));
@@ -73,6 +75,32 @@ impl Nest<'_> {
             None if !is_void => Err(wrong_result(&invocation).into()),
             _ => Ok(Rows::default()),
         }
+    }
+
+    async fn next_result(
+        &mut self,
+        mut last: Outcome,
+        invocation: Invocation,
+    ) -> Result<Rows, Failure> {
+        self.catch_up().await?;
+        let (reading, mut sink) = (
+            last.unread.as_mut().expect("it has paused"),
+            self.collector(),
+        );
+        let count = (self.executor)
+            .fetch(reading, 1, (self.session_state, self.txn), &mut sink)
+            .await?;
+        let fetched = Outcome {
+            description: last.description.clone(),
+            rows: sink.rows,
+            ..Outcome::nothing()
+        };
+        let results = self.results(fetched, &invocation).await?;
+        Ok(if count == 0 {
+            results
+        } else {
+            pause(results, last, invocation)
+        })
     }
 
     async fn results(&mut self, last: Outcome, invocation: &Invocation) -> Result<Rows, Failure> {
@@ -169,6 +197,7 @@ impl Nest<'_> {
                 &state_type,
             )
             .await?;
+        let owner = invocation.routine.owner;
         let mut awaits_first = is_strict && state.is_null();
         for mut inputs in inputs_of(&invocation.arguments[0]) {
             if is_strict && inputs.iter().any(|it| it.0.is_null()) {
@@ -188,12 +217,16 @@ impl Nest<'_> {
                 arguments.push(Variable::new(input, ty.clone()));
             }
             state = self
-                .call_support(&aggregation.transition, &sites[0], &arguments)
+                .call_support((&aggregation.transition, owner), &sites[0], &arguments)
                 .await?;
         }
         if let Some(finish) = &aggregation.finish {
             state = self
-                .call_support(finish, &sites[1], &[Variable::new(state, state_type)])
+                .call_support(
+                    (finish, owner),
+                    &sites[1],
+                    &[Variable::new(state, state_type)],
+                )
                 .await?;
         }
         Ok(Rows::just(vec![state]))
@@ -201,14 +234,23 @@ impl Nest<'_> {
 
     async fn call_support(
         &mut self,
-        support: &Support,
+        (support, owner): (&Support, Oid),
         site: &Site,
         variables: &[Variable],
     ) -> Result<Value, Failure> {
+        let collation = self.collation;
         let bind = |_: Option<&Statement>, names: &Namespace| {
-            binder::support_call(names, support, numbered(variables))
+            binder::support_call(
+                names,
+                support,
+                binder::Environment {
+                    collation,
+                    ..numbered(variables)
+                },
+            )
         };
-        Ok(self
+        self.sponsor = Some(owner);
+        let outcome = self
             .run(Source {
                 statement: None,
                 site,
@@ -217,10 +259,36 @@ impl Nest<'_> {
                 wanted: 1,
                 needed: Needed::Now,
             })
-            .await?
-            .rows
-            .into_value())
+            .await;
+        self.sponsor = None;
+        Ok(outcome?.rows.into_value())
     }
+}
+
+fn take_inputs(invocation: &mut Invocation) -> Vec<Variable> {
+    let parameters = invocation.routine.parameters.iter().zip(&invocation.types);
+    let inputs = (invocation.arguments.drain(..)).zip(parameters.filter(|it| it.0.mode.is_input()));
+    let mut variables =
+        Vec::from_iter(inputs.map(|(value, it)| Variable::new(value, it.1.clone())));
+    invocation.note_catalog(&mut variables);
+    variables
+}
+
+fn pause(mut results: Rows, last: Outcome, invocation: Invocation) -> Rows {
+    let unread = Some(last.into());
+    results.rest = Some(
+        Paused(Invocation {
+            unread,
+            ..invocation
+        })
+        .into(),
+    );
+    results
+}
+
+fn in_statement(failure: Failure, routine: &Routine, number: usize) -> Failure {
+    let line = format!("SQL function \"{}\" statement {number}", routine.name);
+    in_context(failure, line)
 }
 
 /// An aggregate of one plain input is given an array of those, and any other one of records.

@@ -9,6 +9,7 @@ use planner::{ProjectSet, System, Values};
 use types::{Expr, Operation, SqlError, Value, row};
 
 use crate::execute::catalog_reads::{Lookup, rows_with_key};
+use crate::execute::routine::Paused;
 use crate::execute::trigger::Rows;
 
 use super::{Pace, Pulled, Source, Stream, pick};
@@ -100,8 +101,25 @@ pub struct Expanding {
 /// One input row, as far as it has been expanded.
 struct Expansion {
     row: Row,
-    calls: Vec<std::iter::Fuse<Rows>>,
+    calls: Vec<Elements>,
     count: i64,
+}
+
+/// What one call has yet to give.
+struct Elements {
+    ready: std::iter::Fuse<Rows>,
+    rest: Option<Box<Paused>>,
+}
+
+impl Elements {
+    async fn resume(&mut self, cx: &Context<'_>) -> Result<(), crate::Failure> {
+        if let Some(rest) = self.rest.take() {
+            let mut rows = Box::pin(cx.resume(*rest)).await?;
+            self.rest = rows.take_rest();
+            self.ready = (Box::new(rows.into_iter().map(Ok)) as Rows).fuse();
+        }
+        Ok(())
+    }
 }
 
 /// The function and its arguments, unless this is an ordinary expression, which is its own argument.
@@ -139,17 +157,18 @@ impl Expansion {
         for call in &set.calls {
             let (function, arguments) = parts(call);
             let values = (values.split_off(..arguments.len())).expect("each has been evaluated");
+            let mut rest = None;
             let elements: Rows = match function {
                 Some(Operation::Function(function, ty)) if call.width == 1 => {
                     function.values(ty, values)?
                 }
                 Some(Operation::Function(function, ty)) => function.rows(ty, values)?,
-                Some(other) if let Some(call) = other.routine() => Box::new(
-                    Box::pin(cx.call(call, values.to_vec()))
-                        .await?
-                        .into_iter()
-                        .map(Ok),
-                ),
+                Some(other) if let Some(routine) = other.routine() => {
+                    let mut rows =
+                        Box::pin(cx.call_for_set(routine, values.to_vec(), call.is_lazy)).await?;
+                    rest = rows.take_rest();
+                    Box::new(rows.into_iter().map(Ok))
+                }
                 Some(operation @ Operation::Service(types::Service::Replication(it))) => {
                     let rows = Box::pin(cx.replication_rows(it, values)).await?;
                     let rows = Box::new(rows.into_iter().map(Ok));
@@ -161,7 +180,10 @@ impl Expansion {
                 Some(_) => cx.transition_rows(values[0] == true.into()),
                 None => Box::new(std::iter::once(Ok(values.to_vec()))),
             };
-            calls.push(elements.fuse());
+            calls.push(Elements {
+                ready: elements.fuse(),
+                rest,
+            });
         }
         let count = 0;
         Ok(Self { row, calls, count })
@@ -173,7 +195,7 @@ impl Expansion {
         let (mut row, mut has_any) = (Row::with_capacity(self.row.len() + added), false);
         row.extend_from_slice(&self.row);
         for (elements, call) in self.calls.iter_mut().zip(&set.calls) {
-            let element = elements.next().transpose()?;
+            let element = elements.ready.next().transpose()?;
             has_any |= element.is_some();
             let end = row.len() + call.width;
             match (element.as_deref(), call.width) {
@@ -202,6 +224,14 @@ impl Source for Expanding {
         let (mut rows, mut bytes) = (Vec::new(), 0);
         while rows.len() < wanted && bytes < Pace::BYTES {
             cx.breathe(1);
+            for call in self
+                .current
+                .iter_mut()
+                .filter(|it| it.count > 0)
+                .flat_map(|it| &mut it.calls)
+            {
+                call.resume(cx).await?;
+            }
             match &mut self.current {
                 Some(current) => match current.next(&self.set)? {
                     Some(row) => {

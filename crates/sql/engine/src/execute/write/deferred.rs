@@ -166,7 +166,7 @@ impl Context<'_> {
             }
         }
         let (links, firings) = self.take_deferred();
-        let (links, firings) = (self.defer(links)?, self.defer_firings(firings)?);
+        let (links, firings) = (self.defer(links)?, self.defer_firings(firings, |it| it)?);
         self.check(links).await?;
         self.fire_deferred(firings).await
     }
@@ -186,19 +186,22 @@ impl Context<'_> {
     }
 
     /// Keeps those of `firings` that are put off, and returns the others.
-    pub(in crate::execute) fn defer_firings(
+    pub(in crate::execute) fn defer_firings<T>(
         &self,
-        firings: Vec<Firing>,
-    ) -> Result<Vec<Firing>, SqlError> {
+        firings: impl IntoIterator<Item = T>,
+        firing_of: fn(&T) -> &Firing,
+    ) -> Result<Vec<T>, SqlError> {
         let mut deferred = self.session_state.deferred.borrow_mut();
-        let puts_off = |it: &Firing| {
+        let puts_off = |it: &T| {
+            let it = firing_of(it);
             it.definition()
                 .deferral
                 .is_some_and(|deferral| deferred.puts_off(it.trigger, deferral))
         };
         let (later, now): (Vec<_>, Vec<_>) = firings.into_iter().partition(puts_off);
         for firing in later
-            .into_iter()
+            .iter()
+            .map(|it| firing_of(it).clone())
             .filter(|_| !base::planted!("forget-a-deferred-trigger"))
         {
             let (state, mut charge) = (deferred.state(), self.executor.memory.charge());

@@ -153,7 +153,8 @@ impl<S: RowSink> Writer<'_, '_, S> {
                 (cx.run.triggers.borrow_mut()).place(&mut self.effects.departures);
             }
             if self.is_due(trigger, table, change, &rows).await? {
-                cx.fire_later(cx.firing(table, trigger, event, rows.clone()))?;
+                cx.fire_later(cx.firing(table, trigger, event, rows.clone()))
+                    .await?;
             }
         }
         (cx.run.triggers.borrow_mut()).place(&mut self.effects.departures);

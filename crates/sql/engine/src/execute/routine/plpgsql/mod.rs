@@ -9,6 +9,7 @@ mod results;
 mod variables;
 
 use binder::ValueType;
+use catalog::Catalog;
 use futures_lite::FutureExt as _;
 use parser::ast::plpgsql::{Action, Choice, Jump, Program, Slot, Step};
 use types::{SqlError, SqlState};
@@ -72,6 +73,20 @@ pub(super) async fn run(
         let outcome = interpreter.leave(None).await;
         outcome.map_err(|it| in_context(it, interpreter.name()))?;
     }
+    if let Some(Invocation {
+        routine,
+        returns,
+        catalog,
+        ..
+    }) = &invocation
+        && routine.returns_set
+        && Catalog::may_reshape(returns.ty)
+    {
+        let now = Box::pin(interpreter.nest.catalog()).await?;
+        if !std::rc::Rc::ptr_eq(&now, catalog) {
+            interpreter.results.relabel(returns.ty, &now);
+        }
+    }
     Ok(interpreter.results)
 }
 
@@ -125,6 +140,9 @@ impl<'i> Interpreter<'i, '_> {
             Action::Continue(jump) => return self.jump(jump, Flow::Continue).await,
             Action::Return(value) => {
                 return self.leave(value.as_ref()).await.map(|()| Flow::Return);
+            }
+            Action::Assign(target, value) if value.literal().is_some() => {
+                Box::pin(self.assign_literal(target, value)).await?
             }
             Action::Assign(target, value) => self.assign_expression(target, value).await?,
             Action::Perform(query) => self.perform(query).await?,

@@ -60,6 +60,7 @@ impl Interpreter<'_, '_> {
     ) -> Result<Outcome, Failure> {
         let (program, variables, firing, count) =
             (self.program, &self.variables, self.nest.firing, self.found);
+        let collation = self.nest.collation;
         let bind = |other: Option<&Statement>, names: &Namespace| {
             let visible = Name::chain(&program.names, sql.scope).map(|it| VariableName {
                 label: it.label.clone(),
@@ -70,6 +71,7 @@ impl Interpreter<'_, '_> {
                 names: visible.collect(),
                 numbered: count,
                 precedence: program.precedence,
+                collation,
                 transition_tables: firing
                     .map(|it| (it.table.oid, it.definition().transition_tables.clone())),
                 ..numbered(variables)

@@ -118,6 +118,34 @@ impl Interpreter<'_, '_> {
         Ok(())
     }
 
+    /// An interval's fields say what a bare number in the literal counts.
+    pub(super) async fn assign_literal(
+        &mut self,
+        target: &Target,
+        value: &Sql,
+    ) -> Result<(), Failure> {
+        let (mut value, mut ty) = (
+            self.evaluate(value).await?,
+            self.variables[target.slot].ty.clone(),
+        );
+        for part in &target.path {
+            ty = match part {
+                Part::Element(_) => ValueType::new(ty.ty.scalar(), ty.modifier),
+                Part::Field(name) => {
+                    let (mut fields, place) = self.find_field(target.slot, &ty, name).await?;
+                    fields.swap_remove(place).1
+                }
+            };
+        }
+        if let (Value::Text(text), Type::Interval) = (&value.0, ty.ty)
+            && self.nest.session_state.calls.rules() == catalog::Rules::Present
+            && let Some(fields) = self.nest.catalog().await?.base_modifier(ty.modifier)
+        {
+            value = (fields.parse_interval(text)?.into(), ty.ty);
+        }
+        self.assign(target, value).await
+    }
+
     /// The fields of a `record` keep the modifiers and domains of what it has just been given.
     fn keep_modifiers(&mut self, slot: Slot, modifiers: Option<FieldModifiers>) {
         let Variable { ty, value, .. } = &mut self.variables[slot];

@@ -10,7 +10,8 @@ mod types;
 mod variables;
 
 pub use self::types::{
-    FieldModifiers, ValueType, conversion, declared_type, fields_of, row_type_of,
+    FieldModifiers, ValueType, conversion, declared_collation, declared_type, fields_of,
+    row_type_of,
 };
 pub use call::support_call;
 pub use overloads::rivals_of;

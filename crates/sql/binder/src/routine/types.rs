@@ -135,6 +135,16 @@ pub fn declared_type(names: &Namespace, written: &TypeReference) -> Bound<Routin
         })
 }
 
+/// The collation of the column that `written` names, if it names one that has any.
+pub fn declared_collation(names: &Namespace, written: &TypeReference) -> Option<types::Collation> {
+    let TypeReference::OfColumn(name, column) = written else {
+        return None;
+    };
+    let columns = names.catalog.row_columns(row_type_of(names, name).ok()?)?;
+    let column = columns.iter().find(|it| it.name == *column)?;
+    types::Collation::of(column.ty, column.collation.as_deref())
+}
+
 /// A query that converts its one parameter as PL/pgSQL does: as an assignment would, or else by way of text.
 pub fn conversion(names: &Namespace, from: Type, to: &ValueType) -> Bound<BoundStatement> {
     let work = |scope: &mut Scope<'_>| {

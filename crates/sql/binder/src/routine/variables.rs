@@ -1,5 +1,7 @@
 //! A routine's variables, as one of its statements reads them. Each becomes a parameter.
 
+use std::collections::BTreeMap;
+
 use catalog::{Oid, Relation as Stored, Routine};
 use parser::ast::plpgsql::{Precedence, Slot};
 use parser::ast::{ColumnName, QualifiedName};
@@ -25,6 +27,8 @@ pub struct Environment {
     pub transition_tables: Option<(Oid, [Option<String>; 2])>,
     /// That of the call, which each variable of text has.
     pub collation: Option<Collation>,
+    /// But for those that are declared like a column, which have its.
+    pub own_collations: BTreeMap<Slot, Collation>,
 }
 
 pub struct VariableName {
@@ -49,6 +53,7 @@ impl Environment {
             precedence: Precedence::Column,
             transition_tables: None,
             collation: None,
+            own_collations: BTreeMap::new(),
         }
     }
 
@@ -88,7 +93,8 @@ impl Scope<'_> {
 
     fn variable(&mut self, slot: Slot) -> Typed {
         let environment = self.environment().expect("it was found there");
-        let (whole, collation) = (&environment.types[slot], environment.collation);
+        let own = environment.own_collations.get(&slot).copied();
+        let (whole, collation) = (&environment.types[slot], own.or(environment.collation));
         let (ty, modifier) = (whole.ty, whole.modifier);
         let column = |(name, it): (String, ValueType)| ResultColumn {
             modifier: it.modifier,

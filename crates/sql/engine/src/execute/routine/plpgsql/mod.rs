@@ -8,6 +8,8 @@ mod queries;
 mod results;
 mod variables;
 
+use std::collections::BTreeMap;
+
 use binder::ValueType;
 use catalog::Catalog;
 use futures_lite::FutureExt as _;
@@ -30,6 +32,7 @@ struct Interpreter<'i, 'n> {
     /// By slot. A `record` has here the type of what it holds.
     variables: Vec<Variable>,
     declared: Vec<ValueType>,
+    own_collations: BTreeMap<Slot, types::Collation>,
     /// That of `FOUND`.
     found: Slot,
     row_count: u64,
@@ -61,6 +64,7 @@ pub(super) async fn run(
         invocation: invocation.as_ref(),
         variables: Vec::with_capacity(program.variables.len()),
         declared: Vec::new(),
+        own_collations: BTreeMap::new(),
         found: invocation.as_ref().map_or(0, |it| it.types.len()),
         row_count: 0,
         results: Rows::default(),

@@ -60,7 +60,7 @@ impl Interpreter<'_, '_> {
     ) -> Result<Outcome, Failure> {
         let (program, variables, firing, count) =
             (self.program, &self.variables, self.nest.firing, self.found);
-        let collation = self.nest.collation;
+        let (collation, own_collations) = (self.nest.collation, &self.own_collations);
         let bind = |other: Option<&Statement>, names: &Namespace| {
             let visible = Name::chain(&program.names, sql.scope).map(|it| VariableName {
                 label: it.label.clone(),
@@ -72,6 +72,7 @@ impl Interpreter<'_, '_> {
                 numbered: count,
                 precedence: program.precedence,
                 collation,
+                own_collations: own_collations.clone(),
                 transition_tables: firing
                     .map(|it| (it.table.oid, it.definition().transition_tables.clone())),
                 ..numbered(variables)

@@ -85,6 +85,13 @@ impl Interpreter<'_, '_> {
             }
             DeclaredType::Given => unreachable!("no block declares one of these"),
         };
+        let collation = match &variable.ty {
+            _ if self.nest.session_state.calls.rules() != catalog::Rules::Present => None,
+            DeclaredType::Named(written) => binder::declared_collation(&names, written),
+            DeclaredType::Like(other, None) => self.own_collations.get(other).copied(),
+            _ => None,
+        };
+        self.own_collations.extend(collation.map(|it| (slot, it)));
         self.give(slot, Value::Null, ty);
         match &variable.default {
             Some(default) => {

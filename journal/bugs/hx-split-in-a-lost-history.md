@@ -5,6 +5,8 @@ Status: open
 **Found by** a story of recovery, in which the balancer happened to split a shard.
 
 **How it shows.** The oracles go on from old folders. The data nodes that know better do not start, and `recover` gives up. A backup serves.
+If the old map has meanwhile passed their version, they do start, and `recover` stops the cluster and then says that no map has the split. Twelve seeds of that erased nothing.
+By reading, a node may erase the child if the other history has given its number to another shard (`discard_the_unwanted`). So copy the folders first.
 
 **Cause.** By reading: a node refuses a map that lacks one of its shards (`check_succeeds`), before it asks whether the oracles have lost its commits.
 

@@ -48,3 +48,16 @@ def a_field_under_an_alias_that_a_body_does_not_read_can_be_dropped(db):
         "SELECT f()",
     )
     expect(rows == [(34,)], rows)
+
+
+@case("promise", coordinators=1)
+def a_limit_stops_a_sql_function_that_only_locks(db):
+    """`Needed::for_plan` in crates/sql/engine/src/execute/routine/blind.rs has such a query read whole."""
+    worker, other = db.session(), db.session()
+    worker(
+        "CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2)",
+        "CREATE FUNCTION due() RETURNS SETOF int LANGUAGE sql AS 'SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED'",
+        "BEGIN",
+        "SELECT due() LIMIT 1",
+    )
+    expect(other("SELECT due() LIMIT 1") == [(2,)], "the first worker locked every job")

@@ -16,6 +16,7 @@ from contextlib import closing, contextmanager, suppress
 
 import psycopg
 from browse import open_browser, sees, until
+from psycopg import errors
 from selenium.webdriver.common.by import By
 
 # Keeps each text that a part of the page has had, so that none is missed between two looks.
@@ -53,7 +54,7 @@ class Cluster:
 
         def repeat():
             while not has_ended.wait(0.01):
-                with suppress(psycopg.errors.SerializationFailure, psycopg.errors.StatementCompletionUnknown):
+                with suppress(errors.SerializationFailure, errors.StatementCompletionUnknown, errors.LockNotAvailable):
                     session.execute(statement)
 
         with self.session(autocommit=True) as session, ThreadPoolExecutor() as pool:
@@ -117,6 +118,13 @@ def a_waiter_is_shown_with_a_row_of_its_blocker(browser, cluster):
         for session in held:
             session.rollback()
         waiting.result()
+
+
+def waits_that_keep_starting_again_count_against_an_old_holder(browser, cluster):
+    with cluster.session() as holder:
+        holder.execute("UPDATE t SET n = 0 WHERE id = 1")
+        with cluster.repeating("SET lock_timeout = '150 ms'; UPDATE t SET n = 1 WHERE id = 1"):
+            until(browser, lambda: "1 other" in row_of(browser, holder), "the holder blocks nobody")
 
 
 def the_holder_of_a_hot_row_stays_the_blocker(browser, cluster):
@@ -184,6 +192,7 @@ def main():
             its_own_queries_are_no_commits(browser, cluster)
             one_waiter_counts_once(browser, cluster)
             a_waiter_is_shown_with_a_row_of_its_blocker(browser, cluster)
+            waits_that_keep_starting_again_count_against_an_old_holder(browser, cluster)
             the_holder_of_a_hot_row_stays_the_blocker(browser, cluster)
             latencies_are_right_to_a_fifth(browser, cluster)
             an_event_that_nobody_watched_has_no_one_time(browser, cluster)

@@ -6,13 +6,6 @@ STEP = "CREATE FUNCTION step(c refcursor) RETURNS int LANGUAGE plpgsql AS 'DECLA
 
 
 @case("promise")
-def a_routine_can_fetch_from_its_clients_cursor(db):
-    """A routine's cursors and its client's are kept apart, and Calls::hand_over (engine/src/execute/routine/calls.rs) goes only one way."""
-    error = db.session().error(STEP, "BEGIN", "DECLARE d CURSOR FOR SELECT 7", "SELECT step('d')")
-    expect(not error, f"the routine's FETCH got {error}")
-
-
-@case("promise")
 def a_statement_that_fetches_further_from_a_join_that_writes_outlasts_a_race(db):
     """A retry would undo what the cursor's query wrote. A join that has begun cannot be forked (engine/src/execute/stream/fork.rs),
     and so would not write that again."""

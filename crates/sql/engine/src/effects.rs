@@ -53,6 +53,8 @@ struct Tally {
     lasting: u64,
     volatile_calls: u64,
     has_committed: bool,
+    /// A statement's retry puts the rows back, but a transaction's does not.
+    has_moved_held_cursor: bool,
     /// A retry of the transaction would have the same snapshot, and so lose the same race.
     has_imported_snapshot: bool,
 }
@@ -69,10 +71,9 @@ impl Effects {
         let (mut tally, mut locks) = (self.tally.get(), self.session_locks.borrow_mut());
         match effect {
             Effect::Committed => (tally.lasting, tally.has_committed) = (tally.lasting + 1, true),
-            Effect::SetSequence
-            | Effect::Signalled
-            | Effect::MovedHeldCursor
-            | Effect::EndedTransaction => tally.lasting += 1,
+            Effect::SetSequence | Effect::Signalled | Effect::EndedTransaction => {
+                tally.lasting += 1
+            }
             Effect::ReleasedSessionLock => {
                 tally.lasting += 1;
                 locks.clear();
@@ -84,6 +85,7 @@ impl Effects {
                     locks.insert(lock, count - 1);
                 }
             }
+            Effect::MovedHeldCursor => tally.has_moved_held_cursor = true,
             Effect::ImportedSnapshot => tally.has_imported_snapshot = true,
             Effect::CalledVolatile => tally.volatile_calls += 1,
         }
@@ -130,6 +132,9 @@ impl Effects {
         let tally = self.tally.get();
         let is_hopeless =
             tally.has_imported_snapshot && matches!(cause, Cause::Conflict | Cause::Redefined);
-        tally.lasting == 0 && self.session_locks.borrow().is_empty() && !is_hopeless
+        tally.lasting == 0
+            && !tally.has_moved_held_cursor
+            && self.session_locks.borrow().is_empty()
+            && !is_hopeless
     }
 }

@@ -23,6 +23,9 @@ const MOMENT: Duration = Duration::from_millis(60);
 /// A commit that takes longer is stuck, most likely with its coordinator, and is not waited for.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A waiter that has lost its own locks holds no new writer back, and might wait for ever. So it checks them this often.
+const CONFIRM_EVERY: Duration = Duration::from_secs(1);
+
 /// Those who have been waited for long enough to be reported.
 #[derive(Default)]
 struct Awaited {
@@ -113,8 +116,13 @@ impl Transaction {
         let table = tables.first().copied().unwrap_or(TableId::GATES);
         let key = Key::new(table, &[], SlotRange::ALL.first);
         let (began, mut pause, mut were_none) = (host.now(), FIRST_PAUSE, false);
-        let mut last_writing = began;
+        let (mut last_writing, mut confirmed) = (began, began);
         loop {
+            if host.now() - confirmed >= CONFIRM_EVERY && !base::planted!("outwait-without-a-gate")
+            {
+                self.confirm_locks().await?;
+                confirmed = host.now();
+            }
             let inquiry = inquiry.map(|it| Inquiry {
                 epoch: now.catalog,
                 readers_since: it.readers_since.map(|it| it + (host.now() - began)),

@@ -290,7 +290,10 @@ fn a_result_that_is_too_large_to_hold_back_calls_no_volatile_function_twice() {
         pair.second("BEGIN; SELECT 1").await;
         let late = "CASE id WHEN 300 THEN nextval('s') END";
         let late = format!("SELECT {late}, {wide} FROM t ORDER BY id FOR UPDATE");
-        assert_eq!(pair.second(&late).await, "54000");
+        let answer = pair.second(&late).await;
+        let numbers = Vec::from_iter(answer.split(' ').step_by(2));
+        assert_eq!(numbers, [&["null"; 299][..], &["302"]].concat());
+        assert_eq!(pair.second("SELECT nextval('s')").await, "303");
     });
 }
 

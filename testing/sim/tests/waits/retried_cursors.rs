@@ -16,10 +16,15 @@ const DUES: [i32; 4] = [10, 200, 3000, 40000];
 
 /// Fetches `earlier` rows of `query`, then `taken` more in a statement that loses a race, and then the rest.
 fn race(query: &str, earlier: usize, taken: usize) {
+    let open = format!("DO $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR {query}; END $$");
+    race_after(&open, earlier, taken);
+    race_after(&format!("DECLARE c CURSOR FOR {query}"), earlier, taken);
+}
+
+fn race_after(open: &str, earlier: usize, taken: usize) {
     tell(SCHEMA, async |pair| {
         let sum = |count| DUES.iter().take(count).sum::<i32>();
-        let charged = |count| -sum(count) * i32::from(query.contains("charge"));
-        let open = format!("DO $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR {query}; END $$");
+        let charged = |count| -sum(count) * i32::from(open.contains("charge"));
         pair.second(&format!("BEGIN; {open}; SELECT take('c', {earlier})"))
             .await;
         pair.first("BEGIN; UPDATE t SET n = 1 WHERE id = 2").await;
@@ -30,8 +35,8 @@ fn race(query: &str, earlier: usize, taken: usize) {
             .await;
         let fetched = earlier + taken;
         let balances = format!("{} {}", charged(fetched), 1 + sum(fetched) - sum(earlier));
-        assert_eq!(answer, balances, "{query}, {earlier}, {taken}");
-        if query.contains("SKIP LOCKED") {
+        assert_eq!(answer, balances, "{open}, {earlier}, {taken}");
+        if open.contains("SKIP LOCKED") {
             let free = "SELECT coalesce(sum(due), 0) FROM (TABLE dues FOR UPDATE SKIP LOCKED) free";
             assert_eq!(pair.first(free).await, (sum(4) - sum(fetched)).to_string());
         }
@@ -40,7 +45,7 @@ fn race(query: &str, earlier: usize, taken: usize) {
             (sum(4) - sum(fetched)).to_string()
         );
         let balance = pair.second("COMMIT; SELECT n FROM t WHERE id = 1").await;
-        assert_eq!(balance, charged(4).to_string(), "{query}");
+        assert_eq!(balance, charged(4).to_string(), "{open}");
     });
 }
 
@@ -69,4 +74,13 @@ fn whatever_the_query_if_it_had_not_been_read() {
     ] {
         race(query, 0, 9);
     }
+}
+
+#[test]
+fn a_cursor_that_has_outlasted_its_transaction_is_put_back_too() {
+    race_after(
+        "DECLARE c CURSOR WITH HOLD FOR TABLE dues ORDER BY due; COMMIT; BEGIN",
+        1,
+        2,
+    );
 }

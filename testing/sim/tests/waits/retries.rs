@@ -1,5 +1,6 @@
 //! What an unseen retry puts back, and what an error may claim of a request that has committed in part.
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use futures_lite::future::zip;
@@ -116,6 +117,29 @@ fn a_procedure_stays_serializable_however_that_was_asked_for() {
             assert_eq!(run(&mut client, &call).await, "DO", "{way}");
         });
     }
+}
+
+#[test]
+fn each_call_of_a_batch_may_commit() {
+    tell(SCHEMA, async |pair| {
+        let body = format!("BEGIN {PAY_ONE}; COMMIT; {PAY_TWO}; END");
+        pair.first(&format!(
+            "CREATE PROCEDURE pay() LANGUAGE plpgsql AS '{body}'"
+        ))
+        .await;
+        let mut client = pair.cluster.connect(0).await.unwrap();
+        let first = "UPDATE t SET n = n + 1 WHERE id = 1";
+        for (last, state, balances) in [
+            ("CALL pay()", None, "301 300"),
+            ("SELECT 1 / (n - n) FROM t", Some("22012"), "502 400"),
+        ] {
+            let batch = [first, "CALL pay()", "CALL pay()", last].map(Request::from);
+            let failure = client.send(&batch, Protocol::Prepared).await.failure;
+            assert_eq!(failure.as_ref().and_then(Failure::state), state);
+            assert_eq!(pair.first(SHOW).await, balances);
+        }
+        assert_eq!(pair.first("SELECT 1; CALL pay()").await, "2D000");
+    });
 }
 
 const TOTAL: &str =
@@ -457,6 +481,49 @@ async fn losing_beside_a_migration(
     let both = zip(client.send(requests, Protocol::Extended), migration);
     let (replies, ()) = (host.timeout(30 * MOMENT, both).await).expect("both are answered");
     replies.failure
+}
+
+#[test]
+fn a_migration_that_has_lost_its_gate_does_not_wait_for_a_lull() {
+    tell_catching("outwait-without-a-gate", SCHEMA, async |pair| {
+        let (cluster, host, is_over) = (pair.cluster, pair.cluster.host(), Cell::new(false));
+        let write = |id| format!("BEGIN; UPDATE t SET n = n + 1 WHERE id = {id}");
+        pair.first(&write(1)).await;
+        let migration = async {
+            let mut client = cluster.connect(1).await.unwrap();
+            let altered = host.timeout(
+                100 * MOMENT,
+                run(&mut client, "ALTER TABLE t ADD note text"),
+            );
+            assert_eq!(altered.await.expect("it ends"), "ALTER TABLE");
+            is_over.set(true);
+        };
+        let keep_writing = async |id: u32| {
+            let mut client = cluster.connect(0).await.unwrap();
+            client
+                .execute("SET default_transaction_isolation = 'read committed'")
+                .await
+                .unwrap();
+            host.sleep((40 + 2 * id) * MOMENT).await;
+            while !is_over.get() {
+                client.execute(&write(id)).await.unwrap();
+                host.sleep(4 * MOMENT).await;
+                client.execute("COMMIT").await.unwrap();
+            }
+        };
+        let freeze = async {
+            host.sleep(5 * MOMENT).await;
+            cluster.coordinators[1].pause();
+            host.sleep(45 * MOMENT).await;
+            cluster.coordinators[1].resume();
+            pair.first("COMMIT").await;
+        };
+        zip(
+            zip(migration, freeze),
+            zip(keep_writing(2), keep_writing(3)),
+        )
+        .await;
+    });
 }
 
 #[test]

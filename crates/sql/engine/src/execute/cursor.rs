@@ -41,24 +41,74 @@ struct Rows {
 /// A place in a [`Reading`], from which its query can be evaluated again.
 pub struct Bookmark {
     stream: Stream,
+    ahead: Vec<Row>,
     view: Option<ReadView>,
 }
 
 /// All the rows of a query, which need no transaction any more.
-pub struct Held(Finished);
+pub struct Held {
+    /// Those that have been given and put back.
+    first: VecDeque<Row>,
+    rest: Finished,
+}
+
+/// The rows that a client's cursor has yet to give.
+pub enum Unfetched {
+    Streaming(Box<Reading>),
+    Held(Held),
+    /// Those of a cursor that a routine has opened, which ends with its transaction.
+    Lent(Held),
+}
+
+impl Unfetched {
+    pub(super) fn bookmark(&mut self) -> Option<Bookmark> {
+        match self {
+            Self::Streaming(reading) => reading.bookmark(),
+            Self::Held(_) | Self::Lent(_) => None,
+        }
+    }
+
+    /// Takes back a fetch that began at `bookmark` and gave `rows`.
+    pub(super) fn go_back(&mut self, rows: Vec<Row>, bookmark: Option<Bookmark>) {
+        match (self, bookmark) {
+            (Self::Streaming(reading), Some(bookmark)) => reading.go_back_to(bookmark),
+            (Self::Streaming(reading), None) => reading.put_back(rows),
+            (Self::Held(held) | Self::Lent(held), _) => {
+                rows.into_iter()
+                    .rev()
+                    .for_each(|it| held.first.push_front(it));
+            }
+        }
+    }
+}
+
+impl From<Finished> for Held {
+    fn from(rest: Finished) -> Self {
+        let first = VecDeque::new();
+        Self { first, rest }
+    }
+}
 
 impl Held {
     const BATCH_ROWS: u64 = 4096;
 
+    pub async fn of_spool(spool: Sorter) -> Result<Self, types::SqlError> {
+        Ok(Finished::Sorted(spool.finish().await?.into()).into())
+    }
+
     pub(super) fn new(rows: Vec<Row>, share: Share) -> Self {
-        Self(Finished::of(rows, share))
+        Finished::of(rows, share).into()
     }
 
     /// Sends `sink` the next `wanted` rows, or as many as there are, and counts them.
     pub async fn fetch(&mut self, wanted: u64, sink: &mut impl RowSink) -> Result<u64, Failure> {
-        let mut sent = 0;
+        let mut sent = wanted.min(self.first.len() as u64);
+        if sent > 0 {
+            sink.rows(self.first.drain(..sent as usize).collect())
+                .await?;
+        }
         while let most @ 1.. = (wanted - sent).min(Self::BATCH_ROWS)
-            && let Some(rows) = self.0.next(most as usize).await?
+            && let Some(rows) = self.rest.next(most as usize).await?
         {
             sent += rows.len() as u64;
             sink.rows(rows).await?;
@@ -83,15 +133,25 @@ impl Reading {
             } else {
                 stream.fork()
             },
+            ahead: self.rows.ahead.iter().cloned().collect(),
             view: self.view.clone(),
         })
     }
 
-    pub(super) fn go_back_to(&mut self, Bookmark { stream, view }: Bookmark) {
+    pub(super) fn go_back_to(
+        &mut self,
+        Bookmark {
+            stream,
+            ahead,
+            view,
+        }: Bookmark,
+    ) {
         if stream.is_unopened() {
             self.run.kept.forget_results();
         }
         (self.rows.stream, self.view) = (stream, view);
+        (self.rows.ahead, self.rows.ahead_bytes) = Default::default();
+        self.put_back(ahead);
     }
 
     /// Whether it has had an effect, since this was last asked, that going back would not have again.
@@ -102,8 +162,9 @@ impl Reading {
     /// Has the next fetch begin with these rows, which it has given before.
     pub(super) fn put_back(&mut self, rows: Vec<Row>) {
         self.rows.ahead_bytes += size_bytes(&rows);
-        let later = std::mem::replace(&mut self.rows.ahead, rows.into());
-        self.rows.ahead.extend(later);
+        rows.into_iter()
+            .rev()
+            .for_each(|it| self.rows.ahead.push_front(it));
     }
 }
 
@@ -170,6 +231,11 @@ impl Executor {
         Ok(sent)
     }
 
+    /// Keeps rows in their order, on disk if they are many.
+    pub fn spool(&self) -> Sorter {
+        Sorter::of_rows(&self.spill_resources(), Vec::new())
+    }
+
     pub async fn read_whole(
         &self,
         mut reading: Reading,
@@ -192,13 +258,13 @@ impl Executor {
             first.extend(more);
         }
         rows.share = Share::default();
-        let mut spool = Sorter::of_rows(&self.spill_resources(), Vec::new());
+        let mut spool = self.spool();
         spool.add_rows(first).await?;
         while let Some(more) = rows.take(&cx, u64::MAX).await? {
             spool.add_rows(more).await?;
         }
         cx.finish().await?;
-        Ok(Held(Finished::Sorted(spool.finish().await?.into())))
+        Ok(Held::of_spool(spool).await?)
     }
 
     async fn read_to_end(

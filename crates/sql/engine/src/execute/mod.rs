@@ -36,12 +36,12 @@ use types::SqlError;
 
 pub use attempt::{Attempt, MAX_OTHER_CONFLICTS, may_meet_stale_rows, unless_mixed};
 pub use context::{Context, Parameters, Row, Run};
-pub use cursor::{Bookmark, Held, Reading};
+pub use cursor::{Bookmark, Held, Reading, Unfetched};
 pub use permitted::Permitted;
-pub use routine::{Calls, Remainder, SavedCalls};
+pub use routine::{Calls, ClientCursor, Loan, LogPlace, Remainder, SavedCalls};
 pub use services::{BlindDraws, Draws, Sequences, Services, Tally, counter};
 
-pub use spill::Quota;
+pub use spill::{Quota, Sorter};
 pub use stream::Stream;
 pub use template::{Follower, Unexpected};
 pub use watch::{SavepointNumber, Watches};

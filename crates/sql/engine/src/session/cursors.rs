@@ -14,7 +14,7 @@ use super::{Block, SavepointNumber, Session};
 use crate::catalog::Draft;
 use crate::effects::Effect;
 use crate::engine::Admitted;
-use crate::execute::{Held, Reading, Remainder};
+use crate::execute::{ClientCursor, Loan, Remainder, Unfetched};
 use crate::interface::Nowhere;
 use crate::{Failure, Invocation, Origin, Prepared, ResultColumn, RowSink};
 use parser::ast::{Declare, Motion, Statement};
@@ -25,11 +25,13 @@ pub struct Cursor {
     /// The size of the parameters that it keeps.
     pub parameter_bytes: usize,
     /// Absent while it is being read, and once it has failed or ended with its transaction.
-    rows: Cell<Option<Rows>>,
+    rows: Cell<Option<Unfetched>>,
     has_outlasted_transaction: Cell<bool>,
     /// The row that it is on, counted from 1, or would be if it had not run off the end.
     position: Cell<u64>,
     is_on_a_row: Cell<bool>,
+    /// Whether a routine has closed it.
+    is_closed: Cell<bool>,
     /// Absent if it was read whole.
     definitions: Option<Definitions>,
     /// The tables and indexes that it reads or locks.
@@ -43,13 +45,6 @@ struct Definitions {
     catalog: Weak<Catalog>,
     /// What that does not share with the catalog of the cursor before, summed over all those before.
     total_bytes: usize,
-}
-
-enum Rows {
-    Streaming(Box<Reading>),
-    Held(Held),
-    /// Those of a cursor that a routine has opened, which ends with its transaction.
-    Lent(Held),
 }
 
 /// Those of the present transaction.
@@ -77,8 +72,13 @@ impl Cursors {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(|it| it.strong_count() == 0)
+    }
+
     pub fn stores(&self) -> Vec<TableId> {
         let open = self.0.iter().filter_map(Weak::upgrade);
+        let open = open.filter(|it| !it.is_closed());
         open.flat_map(|it| it.stores.clone()).collect()
     }
 
@@ -91,7 +91,10 @@ impl Cursors {
     /// Closes those that need the transaction, which is about to commit.
     pub fn stop_streaming(&self) {
         for cursor in self.0.iter().filter_map(Weak::upgrade) {
-            let held = cursor.rows.take().filter(|it| matches!(it, Rows::Held(_)));
+            let held = cursor
+                .rows
+                .take()
+                .filter(|it| matches!(it, Unfetched::Held(_)));
             cursor.rows.set(held);
         }
     }
@@ -114,7 +117,11 @@ impl Cursor {
         self.has_outlasted_transaction.get()
     }
 
-    fn take_rows(&self) -> Result<Rows, SqlError> {
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.get()
+    }
+
+    fn take_rows(&self) -> Result<Unfetched, SqlError> {
         let ended = || SqlError::new(SqlState::INVALID_CURSOR_NAME, "the cursor has been closed");
         self.rows.take().ok_or_else(ended)
     }
@@ -130,6 +137,46 @@ impl Cursor {
             Motion::Absolute(row) if row > position => Ok((row - position - 1, 1)),
             Motion::Absolute(_) => Err(Motion::refusal()),
         }
+    }
+}
+
+impl ClientCursor for Cursor {
+    fn columns(&self) -> &[ResultColumn] {
+        &self.columns
+    }
+
+    fn has_outlasted_transaction(&self) -> bool {
+        self.has_outlasted_transaction.get()
+    }
+
+    fn lend(&self) -> Result<Loan, SqlError> {
+        Ok(Loan {
+            rows: self.take_rows()?,
+            position: self.position.get(),
+            is_on_a_row: self.is_on_a_row.get(),
+        })
+    }
+
+    fn take_back(
+        &self,
+        Loan {
+            rows,
+            position,
+            is_on_a_row,
+        }: Loan,
+    ) {
+        self.rows.set(Some(rows));
+        self.position.set(position);
+        self.is_on_a_row.set(is_on_a_row);
+        self.is_closed.set(false);
+    }
+
+    fn close(&self) {
+        self.is_closed.set(true);
+    }
+
+    fn is_closed(&self) -> bool {
+        self.is_closed.get()
     }
 }
 
@@ -199,12 +246,12 @@ impl Session {
             .await?;
         let executor = self.engine.executor();
         let rows = match declare.is_some_and(|declare| declare.is_held) {
-            true => Rows::Held(
+            true => Unfetched::Held(
                 executor
                     .read_whole(reading, &self.session_state, transaction)
                     .await?,
             ),
-            false => Rows::Streaming(Box::new(reading)),
+            false => Unfetched::Streaming(Box::new(reading)),
         };
         // PostgreSQL too reads a write whole, and a cursor whose transaction ends at once.
         let is_due = plan.0.plan_context.has_writes()
@@ -213,7 +260,7 @@ impl Session {
             let feature = "setting TimeZone or IntervalStyle in a cursor that is read ahead";
             return Err(SqlError::unsupported(feature).into());
         }
-        let definitions = matches!(rows, Rows::Streaming(_)).then(|| {
+        let definitions = matches!(rows, Unfetched::Streaming(_)).then(|| {
             (self.cursors).next_definitions(
                 &plan.0.plan_context.catalog,
                 &self.session_state.draft.borrow(),
@@ -228,10 +275,14 @@ impl Session {
             parameter_bytes: plan.1.iter().map(Value::size_bytes).sum(),
             position: Cell::default(),
             is_on_a_row: Cell::default(),
+            is_closed: Cell::default(),
             _listing: declare.map(|declare| self.list(declare)),
         });
         self.cursors.0.retain(|other| other.strong_count() > 0);
         self.cursors.0.push(Rc::downgrade(&cursor));
+        if let Some(declare) = declare {
+            self.offer_to_routines(&declare.name, &cursor);
+        }
         Ok(cursor)
     }
 
@@ -240,8 +291,8 @@ impl Session {
     pub fn adopt_cursor(&mut self, name: &str) -> Option<(Rc<Cursor>, SavepointNumber)> {
         let ((columns, rows), opened_after) = self.session_state.calls.hand_over(name)?;
         let (plan_context, rows) = match rows {
-            Remainder::Read(held) => (None, Rows::Lent(held)),
-            Remainder::Unread(it) => (Some(it.plan_context().clone()), Rows::Streaming(it)),
+            Remainder::Read(held) => (None, Unfetched::Lent(held)),
+            Remainder::Unread(it) => (Some(it.plan_context().clone()), Unfetched::Streaming(it)),
         };
         let draft = self.session_state.draft.borrow();
         let cursor = Rc::new(Cursor {
@@ -254,11 +305,18 @@ impl Session {
             parameter_bytes: 0,
             position: Cell::default(),
             is_on_a_row: Cell::default(),
+            is_closed: Cell::default(),
             _listing: None,
         });
         self.cursors.0.retain(|other| other.strong_count() > 0);
         self.cursors.0.push(Rc::downgrade(&cursor));
+        self.offer_to_routines(name, &cursor);
         Some((cursor, opened_after))
+    }
+
+    fn offer_to_routines(&self, name: &str, cursor: &Rc<Cursor>) {
+        let cursor = Rc::downgrade(cursor);
+        self.session_state.calls.client_cursors.add(name, cursor);
     }
 
     pub fn close_cursors_of_routines(&self) {
@@ -319,13 +377,13 @@ impl Session {
 
     async fn read(
         &mut self,
-        rows: &mut Rows,
+        rows: &mut Unfetched,
         wanted: u64,
         sink: &mut impl RowSink,
     ) -> Result<u64, Failure> {
         match rows {
-            Rows::Held(held) | Rows::Lent(held) => held.fetch(wanted, sink).await,
-            Rows::Streaming(reading) => {
+            Unfetched::Held(held) | Unfetched::Lent(held) => held.fetch(wanted, sink).await,
+            Unfetched::Streaming(reading) => {
                 let txn = (self.transaction.as_mut()).expect("a stream ends with its transaction");
                 (self
                     .engine

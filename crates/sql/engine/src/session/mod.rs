@@ -330,6 +330,14 @@ impl Session {
     ) -> Result<CommandTag, Failure> {
         let is_alone = self.state.block == Block::Idle;
         self.start(prepared.statement())?;
+        // As in PostgreSQL, a procedure may commit a pipeline's implicit block, but not a query string's.
+        if matches!(prepared.statement(), Statement::Call(_) | Statement::Do(_))
+            && matches!(origin, Origin::Bound(_))
+            && self.state.block == Block::Implicit
+            && self.cursors.is_empty()
+        {
+            self.session_state.calls.begin_statement(true);
+        }
         if let Statement::Definition(definition) = prepared.statement()
             && is_alone
             && definition.commits_apart()

@@ -7,7 +7,7 @@
 //! A result that is too large to hold back is dropped, and the run goes on only to take its locks.
 //! If it meets no stale row it is repeated at the same snapshot, and that result streams.
 //! A run that has called a volatile function is never repeated: its own result streams instead, and
-//! a stale row after that is an error.
+//! a stale row after that is an error. So a run that might yet call one spools the rows that it drops.
 
 use std::pin::pin;
 use std::rc::Rc;
@@ -23,10 +23,12 @@ use types::{SqlError, Value, row};
 use super::restore::{StatementStart, Undo};
 use super::{Cursor, Session};
 use crate::engine::Admitted;
-use crate::execute::{Attempt, MAX_OTHER_CONFLICTS, may_meet_stale_rows, unless_mixed};
+use crate::execute::{
+    Attempt, Held, MAX_OTHER_CONFLICTS, Sorter, may_meet_stale_rows, unless_mixed,
+};
 use crate::interface::Nowhere;
 use crate::{
-    Cause, Charge, CommandTag, Failure, Invocation, Origin, Prepared, ResultColumn, RowSink,
+    Cause, Charge, CommandTag, Engine, Failure, Invocation, Origin, Prepared, ResultColumn, RowSink,
 };
 
 /// A result is too large to hold back once its rows take this fraction of the
@@ -56,6 +58,14 @@ struct Results {
     max_bytes: usize,
     if_too_large: IfTooLarge,
     has_dropped_rows: bool,
+    /// Where those go, if it may turn out that the run cannot be repeated.
+    spool: Option<Box<Spool>>,
+}
+
+struct Spool {
+    engine: Engine,
+    /// All its rows have one style, since only a volatile function changes that.
+    rows: Option<(Option<Rc<Style>>, Sorter)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -236,7 +246,9 @@ impl Session {
                 Some(held) if held.has_dropped_rows && may_repeat => {
                     Next::Repeat(held.if_too_large)
                 }
-                Some(held) if held.has_dropped_rows => break Err(too_large_to_repeat().into()),
+                Some(held) if held.has_dropped_rows && held.spool.is_none() => {
+                    break Err(too_large_to_repeat().into());
+                }
                 Some(_) if statement.deserves_another_look() && may_retry => Next::Retry,
                 Some(_) => break outcome,
             };
@@ -343,6 +355,10 @@ impl Session {
     fn hold_results(&self, plan: &Plan, attempt: &Rc<Attempt>) -> Results {
         let (plan_context, memory) = (&plan.plan_context, &self.engine.executor().memory);
         let only_locks = matches!(plan.root, Root::Query(_)) && !plan_context.has_writes();
+        let may_call_volatile = match &plan.root {
+            Root::Query(query) if only_locks => plan_context.calls_volatile(query),
+            _ => plan.description.columns.is_some(),
+        };
         Results {
             attempt: attempt.clone(),
             names_its_rows: plan_context.basis != Basis::Snapshot,
@@ -361,6 +377,12 @@ impl Session {
                 false => IfTooLarge::UndoAndRepeat,
             },
             has_dropped_rows: false,
+            spool: may_call_volatile.then(|| {
+                Box::new(Spool {
+                    engine: self.engine.clone(),
+                    rows: None,
+                })
+            }),
         }
     }
 }
@@ -384,6 +406,27 @@ fn fills_a_table(statement: &Statement) -> bool {
         if matches!(&it.command, Command::CreateTable(it) if it.source.is_some()))
 }
 
+impl Results {
+    async fn drop_rows(&mut self) {
+        self.has_dropped_rows = true;
+        self.charge.set(0);
+        self.share.set(0);
+        for Batch { style, rows } in std::mem::take(&mut self.batches) {
+            if let Some(Spool {
+                engine,
+                rows: spooled,
+            }) = self.spool.as_deref_mut()
+                && let (_, spooled) =
+                    spooled.get_or_insert_with(|| (style, engine.executor().spool()))
+                && spooled.add_rows(rows).await.is_err()
+            {
+                // There is no room for them, and most likely no need.
+                self.spool = None;
+            }
+        }
+    }
+}
+
 impl<S: RowSink> Holding<'_, S> {
     /// Sends what is held, unless there was a conflict, since it may then show part of a commit.
     async fn conclude<T>(mut self, outcome: Result<T, Failure>) -> Result<T, Failure> {
@@ -400,6 +443,11 @@ impl<S: RowSink> Holding<'_, S> {
         };
         if let Some(columns) = &held.columns {
             self.sink.columns(columns);
+        }
+        if let Some((style, spooled)) = held.spool.and_then(|it| it.rows) {
+            style.into_iter().for_each(|it| self.sink.restyle(it));
+            let mut rows = Box::pin(Held::of_spool(spooled)).await?;
+            (Box::pin(rows.fetch(u64::MAX, self.sink)).await).map_err(|it| it.error)?;
         }
         for Batch { style, rows } in held.batches {
             if let Some(style) = style {
@@ -424,6 +472,12 @@ impl<S: RowSink> RowSink for Holding<'_, S> {
             return self.sink.rows(rows).await;
         };
         if held.has_dropped_rows {
+            let style = held.style.take();
+            held.batches.push(Batch { style, rows });
+            if held.attempt.is_final() && held.spool.is_some() {
+                return self.release().await;
+            }
+            Box::pin(held.drop_rows()).await;
             return Ok(());
         }
         let bytes = held.charge.bytes() + rows.iter().map(|it| row::held_bytes(it)).sum::<usize>();
@@ -438,9 +492,7 @@ impl<S: RowSink> RowSink for Holding<'_, S> {
             true => Ok(()),
             false if is_sent => self.release().await,
             false => {
-                (held.batches, held.has_dropped_rows) = (Vec::new(), true);
-                held.charge.set(0);
-                held.share.set(0);
+                Box::pin(held.drop_rows()).await;
                 Ok(())
             }
         }

@@ -17,7 +17,7 @@ use super::statements::Statements;
 use super::{Block, Session};
 use crate::catalog::{Draft, Preparations};
 use crate::effects::Mark;
-use crate::execute::{Deferred, SavedCalls, SavepointNumber, Sequences};
+use crate::execute::{Deferred, LogPlace, SavedCalls, SavepointNumber, Sequences};
 use crate::replication::SlotPositions;
 use crate::variables::Variables;
 use crate::{Cause, Failure, SessionState};
@@ -49,6 +49,7 @@ pub struct StatementStart {
     saved: Saved,
     effects: Mark,
     calls: SavedCalls,
+    client_cursors: Option<LogPlace>,
     notices: usize,
     sequences: Rc<Sequences>,
 }
@@ -192,6 +193,7 @@ impl SessionState {
             saved,
             effects: self.effects.mark(),
             calls: self.calls.save(),
+            client_cursors: self.calls.client_cursors.place(),
             notices: self.notices.count(),
             sequences: self.sequences.borrow().clone(),
         }
@@ -199,7 +201,9 @@ impl SessionState {
 
     /// Whether all that a statement has done since its `start` can be undone.
     pub(crate) fn may_retry(&self, start: &StatementStart) -> bool {
-        self.effects.allow_statement_retry(&start.effects) && start.calls.can_be_restored()
+        self.effects.allow_statement_retry(&start.effects)
+            && start.calls.can_be_restored()
+            && start.client_cursors.iter().all(LogPlace::can_be_restored)
     }
 
     /// The same, and a second run at the same snapshot would give the same result.
@@ -288,6 +292,7 @@ impl SessionState {
         match undo {
             Undo::RetryStatement(start) => {
                 self.calls.restore(&start.calls);
+                start.client_cursors.iter().for_each(LogPlace::restore);
                 self.replication.go_back_to(&start.saved.slots);
             }
             Undo::Savepoint(saved) => {

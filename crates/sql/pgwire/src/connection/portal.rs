@@ -41,6 +41,10 @@ impl Portal {
         matches!(&self.stage, Stage::Open(cursor) if cursor.has_outlasted_transaction())
     }
 
+    fn is_closed(&self) -> bool {
+        matches!(&self.stage, Stage::Open(cursor) if cursor.is_closed())
+    }
+
     fn size_bytes(&self) -> usize {
         match &self.stage {
             Stage::Ready(_, parameters) => parameters.iter().map(Value::size_bytes).sum(),
@@ -65,7 +69,7 @@ impl Portals {
             self.unnamed = Some(portal);
             return Ok(());
         }
-        if self.named.contains_key(name) {
+        if self.named.get(name).is_some_and(|it| !it.is_closed()) {
             let message = format!("cursor \"{name}\" already exists");
             return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, message));
         }
@@ -115,7 +119,7 @@ impl Portals {
     fn find(&self, name: &str, noun: &str) -> Result<&Portal, SqlError> {
         let portal = match name {
             "" => self.unnamed.as_ref(),
-            _ => self.named.get(name),
+            _ => self.named.get(name).filter(|it| !it.is_closed()),
         };
         portal.ok_or_else(|| {
             let message = format!("{noun} \"{name}\" does not exist");

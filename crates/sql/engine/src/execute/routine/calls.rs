@@ -9,6 +9,7 @@ use catalog::{Actor, Catalog, Extent, Need, Needs, Oid, Permit, Privileges, Rule
 use planner::PlanContext;
 use types::{SqlError, SqlState};
 
+use super::client_cursors::{ClientCursor, ClientCursors, Reversal};
 use super::open_cursor::{Cursor, Place, Remainder};
 use crate::execute::memory::Share;
 use crate::execute::trigger::Firing;
@@ -30,6 +31,7 @@ pub struct Calls {
     rules: Cell<Rules>,
     cursors: RefCell<BTreeMap<Rc<str>, Rc<RefCell<Cursor>>>>,
     unnamed_cursors: Cell<u64>,
+    pub client_cursors: ClientCursors,
     /// What all the rows that they hold take together.
     held_bytes: OnceCell<Rc<Cell<usize>>>,
 }
@@ -98,6 +100,8 @@ impl Calls {
         let Self {
             cursors,
             unnamed_cursors,
+            // A statement has its own place in their log. A transaction's end closes them.
+            client_cursors: _,
             // A run's frames and rows take their shares of these with them.
             stack: _,
             held_bytes: _,
@@ -263,7 +267,18 @@ impl Calls {
         self.cursors.borrow().get(name).cloned().ok_or_else(missing)
     }
 
+    /// The client's cursor of this name, unless a routine has one.
+    pub(super) fn client_cursor(&self, name: &str) -> Option<Rc<dyn ClientCursor>> {
+        (self.client_cursors.find(name)).filter(|_| !self.cursors.borrow().contains_key(name))
+    }
+
     pub(super) fn close_cursor(&self, name: &str) -> Result<(), SqlError> {
+        if let Some(cursor) = self.client_cursor(name) {
+            let loan = cursor.lend()?;
+            cursor.close();
+            self.client_cursors.note(cursor, Reversal::Close(loan));
+            return Ok(());
+        }
         self.with_cursor(name, |_| ())?;
         self.cursors.borrow_mut().remove(name);
         Ok(())

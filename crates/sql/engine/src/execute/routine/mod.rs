@@ -13,6 +13,7 @@
 mod blind;
 mod cache;
 mod calls;
+mod client_cursors;
 pub(super) mod confined;
 mod convert;
 mod create_as;
@@ -35,6 +36,7 @@ use types::{Collation, RoutineCall, SqlError, SqlState, Type, Value, signature};
 pub use self::cache::Routines;
 use self::cache::{Code, Compiled};
 pub use self::calls::{Calls, SavedCalls};
+pub use self::client_cursors::{ClientCursor, Loan, LogPlace};
 use self::nested::Outcome;
 pub use self::open_cursor::Remainder;
 pub use self::rows::Rows;

@@ -1,10 +1,16 @@
 //! OPEN, FETCH, MOVE and CLOSE. A cursor's variable holds its name.
 
+use std::rc::Rc;
+
+use parser::ast::Motion;
 use parser::ast::plpgsql::{Command, Direction, Opening, Slot, Sql, Target};
 use types::{SqlError, SqlState, Type};
 
 use super::{Interpreter, null_not_allowed};
+use crate::effects::Effect;
+use crate::execute::Unfetched;
 use crate::execute::routine::blind::Needed;
+use crate::execute::routine::client_cursors::{ClientCursor, Reversal};
 use crate::execute::routine::nested::Outcome;
 use crate::execute::routine::open_cursor::Cursor;
 use crate::{Failure, ResultColumn};
@@ -103,6 +109,9 @@ impl Interpreter<'_, '_> {
             _ => position + distance,
         };
         let name = self.cursor_name(cursor)?.to_owned();
+        if let Some(cursor) = self.client_cursor(&name)? {
+            return Box::pin(self.fetch_from_client(cursor, (direction, distance), targets)).await;
+        }
         self.nest.read_cursor(&name, needed).await?;
         let (fields, row, count) = self.nest.session_state.calls.with_cursor(&name, |it| {
             let (rows, from) = (it.outcome.rows.as_slice(), it.position as i64);
@@ -131,7 +140,83 @@ impl Interpreter<'_, '_> {
         self.assign_row(targets, &fields, row).await
     }
 
+    /// The client's cursor of this name, which is about to be moved or closed.
+    fn client_cursor(&self, name: &str) -> Result<Option<Rc<dyn ClientCursor>>, Failure> {
+        let session_state = self.nest.session_state;
+        let cursor = session_state.calls.client_cursor(name);
+        if cursor
+            .as_ref()
+            .is_some_and(|it| it.has_outlasted_transaction())
+        {
+            if self.nest.txn.is_speculative() {
+                return Err(Failure::needs_snapshot());
+            }
+            session_state.effects.note(Effect::MovedHeldCursor);
+        }
+        Ok(cursor)
+    }
+
+    async fn fetch_from_client(
+        &mut self,
+        cursor: Rc<dyn ClientCursor>,
+        (direction, distance): (&Direction, i64),
+        targets: &[Target],
+    ) -> Result<(), Failure> {
+        self.nest.catch_up().await?;
+        let (session_state, mut loan) = (self.nest.session_state, cursor.lend()?);
+        let wanted = match direction {
+            Direction::Absolute(_) => distance.saturating_sub_unsigned(loan.position),
+            _ => distance,
+        };
+        let Ok(wanted @ 1..) = u64::try_from(wanted) else {
+            cursor.take_back(loan);
+            return Err(Motion::refusal().into());
+        };
+        let (cursors, mut sink) = (&session_state.calls.client_cursors, self.nest.collector());
+        let bookmark = cursors
+            .needs_bookmark(&cursor)
+            .then(|| loan.rows.bookmark())
+            .flatten();
+        let (fetched, is_lasting) = match &mut loan.rows {
+            Unfetched::Held(held) | Unfetched::Lent(held) => {
+                (held.fetch(wanted, &mut sink).await, false)
+            }
+            Unfetched::Streaming(reading) => {
+                let within = (session_state, &mut *self.nest.txn);
+                let fetched = self
+                    .nest
+                    .executor
+                    .fetch(reading, wanted, within, &mut sink)
+                    .await;
+                (fetched, reading.has_made_a_lasting_read())
+            }
+        };
+        if fetched.is_err() || is_lasting {
+            cursors.note(cursor.clone(), Reversal::Impossible);
+        }
+        let (count, rows, was_on_a_row) = (fetched?, sink.rows, loan.is_on_a_row);
+        (loan.position, loan.is_on_a_row) = (loan.position + count, count == wanted);
+        let row = rows.as_slice().last().filter(|_| loan.is_on_a_row).cloned();
+        cursor.take_back(loan);
+        let fields = binder::ValueType::of_rows(cursor.columns());
+        cursors.note(
+            cursor,
+            Reversal::Fetch {
+                rows,
+                bookmark,
+                was_on_a_row,
+            },
+        );
+        self.row_count = match direction {
+            Direction::Forward(_) | Direction::Backward(_) => count,
+            _ => row.is_some().into(),
+        };
+        self.set_found(self.row_count > 0);
+        self.assign_row(targets, &fields, row).await
+    }
+
     pub(super) fn close(&self, cursor: Slot) -> Result<(), Failure> {
+        self.client_cursor(self.cursor_name(cursor)?)?;
         Ok(self
             .nest
             .session_state

@@ -1,0 +1,15 @@
+# `LOCK` of one partition holds up inserts into its siblings
+
+Status: open
+
+**Found by.** A tester of 0.4.0, as a lead.
+
+**How it showed.** While one partition is locked, an insert through the parent waits, whichever partition its row is for. One that names the sibling does not. PostgreSQL lets both through.
+
+**Cause.** A statement is admitted for every table that its plan may write, before it has any row. PostgreSQL locks a partition when a row is first routed there.
+
+**What was tried.** No fix. To wait at a gate in the middle of a statement, it must be able to go on under that partition's new definition, or be retried.
+
+**Test.** `./dev known-bugs needless_waits`.
+
+**For users.** Insert into the partition by name.

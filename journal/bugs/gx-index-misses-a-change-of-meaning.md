@@ -1,6 +1,6 @@
 # An index was not rebuilt for some changes to what its function's names mean
 
-Status: mended
+Status: mended, but for one kind
 
 **Found by.** The author of [the fix for changed types](gx-index-misses-a-change-of-type.md), by reading. Each way was then seen on the real program.
 
@@ -18,6 +18,8 @@ So it did after a change to a function that a domain's check calls, and when one
 **Cause.** A definition looked only at the routines and types that it had touched, and only for the indexes that it could see.
 
 **Fix.** Every definition, and then its commit, compares all that each such index's routines could find. See [the decision](../indexes-on-routines.md).
+
+**Still open.** A body that computes the name of another role's schema, and never mentions it, misses changes there. To count every schema [let any role stop the table's writers](lx-rebuild-by-a-stranger.md).
 
 **Cost.** Each definition looks at every table's indexes twice. More changes rebuild an index: for a body with `EXECUTE`, nearly all do. One of two racing definitions gets `40001`.
 After a rare change of rights, writes get `55000` until `REINDEX`. From cluster version 7 an index on a routine stores one more field.

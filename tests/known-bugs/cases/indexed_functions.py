@@ -161,3 +161,55 @@ def an_index_hides_no_row_from_a_session_with_another_search_path(db):
     )
     expect(session("SELECT id FROM bills WHERE bucket(amount) = 3") == [(1,)], "the row is missed")
     expect(reads(session, "doubles", "SELECT id FROM bills WHERE twice(amount) = 2"), "a sound index is not read")
+
+
+@case("wrong", coordinators=1, control=False)
+def an_index_hides_no_row_where_rights_or_assertions_change_its_result(db):
+    """A grant shows the body the operators of citext; a handler catches an assertion; a handler catches the reader's 42501."""
+    session = db.session()
+    session(
+        "CREATE ROLE app; CREATE SCHEMA aside; CREATE EXTENSION citext SCHEMA aside; CREATE DOMAIN email AS aside.citext",
+        f"{RATE}; REVOKE EXECUTE ON FUNCTION rate FROM PUBLIC",
+        "CREATE TABLE t AS SELECT 'a' AS x; GRANT SELECT ON t TO app",
+    )
+    for body, owner, change in (
+        ("RETURN x::email = 'A'::email", "app", "GRANT USAGE ON SCHEMA aside TO app"),
+        ("ASSERT false; RETURN true; EXCEPTION WHEN assert_failure THEN RETURN false", "app", "SET plpgsql.check_asserts = off"),
+        ("RETURN rate() = 0; EXCEPTION WHEN OTHERS THEN RETURN true", "CURRENT_USER", "SET ROLE app"),
+    ):
+        session(f"CREATE FUNCTION f(x text) RETURNS bool IMMUTABLE LANGUAGE plpgsql SET search_path = public, aside AS $$ BEGIN {body}; END $$")
+        session(f"ALTER FUNCTION f OWNER TO {owner}", "CREATE INDEX ON t (f(x))", change)
+        expect(session("SELECT x FROM t WHERE f(x) = true") == [("a",)], f"the row is missed after {change}")
+        session("RESET ROLE", "DROP FUNCTION f CASCADE")
+
+
+@case("hole", coordinators=1, control=False)
+def a_rebuild_shows_no_row_to_a_role_that_may_not_read_it(db):
+    """The role owns a function that the index's own calls, and makes it fail with its argument."""
+    inner = "CREATE OR REPLACE FUNCTION same(n numeric) RETURNS numeric IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN {}; END $$".format
+    session = with_bills(db, f"CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app; SET ROLE app; {inner('RETURN n')}; RESET ROLE", "BEGIN RETURN same(n); END")
+    told = []
+    session.connection.add_notice_handler(lambda it: told.append((it.message_primary, it.message_detail, it.context)))
+    session(INDEX, "SET SESSION AUTHORIZATION app", inner("RAISE '%', n"), "ALTER ROLE app PASSWORD 'another'")
+    expect(len(told) == 1 and "1.26" not in str(told), told)
+
+
+A_STRANGERS_RATE = f"CREATE ROLE guest; CREATE SCHEMA den AUTHORIZATION guest; SET ROLE guest; {RATE.replace('rate', 'den.rate')}; RESET ROLE"
+
+
+@case("hole", coordinators=1, control=False)
+def a_strangers_schema_is_nothing_to_an_index_whose_function_computes_names(db):
+    """Neither a revocation there nor an open definition stops the table's writers."""
+    session, guest = with_bills(db, A_STRANGERS_RATE, "BEGIN EXECUTE 'SELECT 1'; RETURN n; END"), db.session()
+    session(INDEX, "SET lock_timeout = '20s'")
+    guest("SET ROLE guest", "CREATE FUNCTION den.f() RETURNS int LANGUAGE sql SET search_path = den AS 'SELECT rate()'", "REVOKE USAGE ON SCHEMA den FROM guest")
+    session("INSERT INTO bills VALUES (2, 2)")
+    guest("BEGIN", "DROP SCHEMA den CASCADE")
+    session("INSERT INTO bills VALUES (3, 3)")
+
+
+@case("wrong", coordinators=1, control=False)
+def an_index_follows_a_routine_in_a_strangers_schema_whose_name_its_function_computes(db):
+    """`every_name` in crates/sql/binder/src/indexed/walk.rs leaves out another role's schema that the body never mentions."""
+    body = "DECLARE r int; BEGIN EXECUTE 'SELECT d' || 'en.rate()' INTO r; RETURN n * r; END"
+    expect_a_true_index(db, A_STRANGERS_RATE, body, NEW_RATE.replace("rate", "den.rate"))

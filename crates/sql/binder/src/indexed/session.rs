@@ -5,7 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use catalog::{Actor, Body, Catalog, Index, Namespace, Object, Oid, Routine, Rules};
+use catalog::{
+    Actor, Body, Catalog, Extent, Index, Namespace, Object, Oid, Privileges, Routine, Rules,
+};
 use types::signature::Pattern;
 use types::time::{DateOrder, IntervalStyle, Zone};
 use types::{Category, Function, Operation, Service, Type};
@@ -58,6 +60,7 @@ impl Reach {
                 Some(Object::Routine(routine)) => {
                     let [in_index, in_query] = namespaces(routine, around, session);
                     self.finds_the_same(routine, &in_index, &in_query)
+                        && (!self.has_handlers || self.fails_alike(routine, &in_query))
                         && (has_same_style || matches!(heeds_style(routine, &in_index), Ok(false)))
                 }
                 Some(Object::UserType(it)) if let Some(domain) = it.domain() => {
@@ -66,6 +69,20 @@ impl Reach {
                 _ => true,
             }
         })
+    }
+
+    /// Whether a query's call meets no error that the index's is spared, and is spared none that it meets.
+    fn fails_alike(&self, routine: &Routine, in_query: &Namespace) -> bool {
+        let rights = in_query.catalog.rights(in_query.actor.current);
+        let may_use = |it: &Object| {
+            let schema = it.schema().and_then(|it| in_query.catalog.object(it));
+            schema.is_none_or(|it| rights.has(Privileges::USAGE, &it, Extent::Whole))
+                && (!matches!(it, Object::Routine(_))
+                    || rights.has(Privileges::EXECUTE, it, Extent::Whole))
+        };
+        // A session may turn assertions off.
+        !matches!(&routine.body, Body::PlPgSql(text) if has_any(text, &["assert"]))
+            && self.objects.values().all(|it| may_use(&it.object))
     }
 
     fn finds_the_same(

@@ -1,7 +1,7 @@
 //! Follows names from an index's routines to all that they could find.
 //!
 //! Any word of a quoted body counts as the name of a routine and of a type. A body that may compute a
-//! name counts as holding every name.
+//! name counts as holding every name, but for those in strangers' schemas that it never mentions.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -46,6 +46,9 @@ pub(super) struct Walk<'a> {
     catalog: &'a Catalog,
     reach: Reach,
     ahead: Vec<Visit>,
+    /// More personal schemas, if the reach comes to hold `citext`. No word names its operators, and out
+    /// of sight they give way to those of text.
+    personal_if_caseless: Vec<(Oid, Oid)>,
 }
 
 impl<'a> Walk<'a> {
@@ -55,6 +58,7 @@ impl<'a> Walk<'a> {
             catalog,
             reach: Reach::default(),
             ahead: Vec::new(),
+            personal_if_caseless: Vec::new(),
         };
         for (routine, path) in starts {
             let around = Around {
@@ -67,6 +71,11 @@ impl<'a> Walk<'a> {
         }
         while let Some(visit) = walk.ahead.pop() {
             walk.follow(&visit);
+        }
+        if (catalog.extension_named("citext"))
+            .is_some_and(|it| walk.reach.objects.contains_key(&it.oid))
+        {
+            (walk.reach.personal_schemas).extend(walk.personal_if_caseless);
         }
         walk.reach
     }
@@ -126,24 +135,20 @@ impl<'a> Walk<'a> {
         for schema in path.iter().filter_map(|it| catalog.schema_named(it)) {
             base::effort::spend(EFFORT_FOR_A_WORD * words.len());
             let bare = words.iter().filter(|it| it.qualifier.is_none());
-            let mut found =
-                Vec::from_iter(bare.flat_map(|it| bearers(catalog, schema.oid, &it.name)));
-            // No word names its operators, and out of sight they give way to those of text.
-            let citext = catalog
-                .extension_named("citext")
-                .filter(|_| !words.is_empty() && routine.types().any(may_hold_citext));
-            found.extend(
-                citext
-                    .filter(|it| it.schema == Some(schema.oid))
-                    .map(|it| it.oid),
-            );
+            let found = Vec::from_iter(bare.flat_map(|it| bearers(catalog, schema.oid, &it.name)));
             let is_open = rights.has(
                 Privileges::USAGE,
                 &Object::Schema(schema.clone()),
                 Extent::Whole,
             );
-            if !found.is_empty() && is_open != around.path.contains(&schema.name) {
+            let has_citext = catalog
+                .extension_named("citext")
+                .is_some_and(|it| it.schema == Some(schema.oid));
+            let is_personal = is_open != around.path.contains(&schema.name);
+            if is_personal && !found.is_empty() {
                 (self.reach.personal_schemas).insert((routine.oid, schema.oid));
+            } else if is_personal && has_citext && !words.is_empty() {
+                self.personal_if_caseless.push((routine.oid, schema.oid));
             }
             self.add(found, around);
         }
@@ -198,10 +203,6 @@ pub(super) fn extensions_with(name: &str) -> impl Iterator<Item = &'static str> 
     all.filter(move |it| *it == name || !types::Function::named(&format!("{it}.{name}")).is_empty())
 }
 
-fn may_hold_citext(ty: RoutineType) -> bool {
-    !matches!(ty, RoutineType::Plain(ty, _) if ty.scalar() != Type::Citext && !ty.scalar().is_row())
-}
-
 fn has_handler(text: &str) -> bool {
     let is_start = |pair: &[Word]| pair[0].name == "exception" && pair[1].name == "when";
     parser::words(text).is_none_or(|words| words.windows(2).any(is_start))
@@ -215,24 +216,44 @@ pub(super) fn words_of(routine: &Routine, catalog: &Catalog) -> BTreeSet<Word> {
         Body::Aggregate(_) => return BTreeSet::new(),
     };
     base::effort::spend(text.len());
-    let computes_names =
-        |it: &Word| ["execute", "regtype", "_regtype", "pg_typeof"].contains(&&*it.name);
+    let count = |words: &[Word], name: &str| {
+        words
+            .iter()
+            .filter(|it| it.name.trim_start_matches('_') == name)
+            .count()
+    };
     let is_a_name = |it| matches!(it, RoutineType::Plain(ty, _) if ty.scalar() == Type::RegType);
-    match parser::words(text) {
-        Some(words) if !words.iter().any(computes_names) && !routine.types().any(is_a_name) => {
-            words.into_iter().filter(|_| is_quoted).collect()
+    let computes_names = |words: &[Word]| {
+        count(words, "execute") > 0
+            || count(words, "regtype") > text.to_lowercase().matches("'::regtype").count()
+            || routine.types().any(is_a_name)
+    };
+    let words = parser::words(text).filter(|it| !computes_names(it));
+    let words = words.and_then(|mut words| {
+        // A literal may name a type.
+        if count(&words, "regtype") + count(&words, "pg_typeof") > 0 {
+            words.extend(parser::words(&text.replace(['\'', '$', '-', '/'], " "))?);
         }
-        _ => catalog
-            .objects()
-            .flat_map(|it| spellings(it, catalog))
-            .collect(),
-    }
+        Some(words.into_iter().filter(|_| is_quoted).collect())
+    });
+    words.unwrap_or_else(|| every_name(routine, &text.to_lowercase(), catalog))
 }
 
-fn spellings(object: &Object, catalog: &Catalog) -> [Word; 2] {
-    let schema = object.schema().and_then(|it| catalog.schema(it));
-    [None, schema.map(|it| it.name.clone())].map(|qualifier| Word {
-        qualifier,
-        name: object.name().to_owned(),
-    })
+/// Any role that has a schema could otherwise hold up the index's writers, by changing what is in it.
+fn every_name(routine: &Routine, text: &str, catalog: &Catalog) -> BTreeSet<Word> {
+    let is_near = |it: &&Rc<catalog::Schema>| {
+        it.owner == routine.owner
+            || it.owner < Oid::FIRST_FREE
+            || text.contains(&it.name.to_lowercase())
+    };
+    let near = BTreeSet::from_iter(catalog.schemas().filter(is_near).map(|it| it.oid));
+    let spellings = |object: &Object| {
+        let schema =
+            (object.schema().filter(|it| near.contains(it))).and_then(|it| catalog.schema(it));
+        [None, schema.map(|it| it.name.clone())].map(|qualifier| Word {
+            qualifier,
+            name: object.name().to_owned(),
+        })
+    };
+    catalog.objects().flat_map(spellings).collect()
 }

@@ -18,9 +18,16 @@ impl Editor<'_> {
         }
         let (after, touched) = (self.catalog().clone(), Vec::from_iter(self.touched.clone()));
         let (mut earlier, mut later) = (Reaches::new(self.before()), Reaches::new(&after));
+        let before = self.before();
+        let has_gained = |role: Oid| {
+            let both = before.cluster().role(role).zip(after.cluster().role(role));
+            both.is_some_and(|(old, new)| {
+                (&old.member_of, old.is_superuser) != (&new.member_of, new.is_superuser)
+            })
+        };
         // Its routine may have failed only for want of a right.
         let may_be_mended = |index: &Index, reach: &Reach| {
-            let matters = |oid: &Oid| reach.touches(*oid) || after.cluster().role(*oid).is_some();
+            let matters = |oid: &Oid| reach.touches(*oid) || has_gained(*oid);
             index.state == IndexState::Unreadable && !is_revocation && touched.iter().any(matters)
         };
         for table in after.tables() {

@@ -210,18 +210,37 @@ impl Context<'_> {
         let needs_rights =
             index.is_unique() && self.session_state.variables.vintage() == types::Vintage::New;
         let excuses = |error: &SqlError| leaves_no_entry(error, needs_rights);
-        let Some(error) = self.build(&self.run.reader, table, index, excuses).await? else {
+        let built = self.build(&self.run.reader, table, index, excuses).await;
+        let Some(error) = built.map_err(|it| self.without_values(it, table, index))? else {
             return Ok(None);
         };
         let message = format!(
             "index \"{}\" will not be read until its function is mended",
             index.name
         );
+        let error = self.without_values(error.into(), table, index).error;
         warnings.push(SqlError::new(SqlState::WARNING, message).with_detail(error.message.clone()));
         let mut table = Table::clone(table);
         let same = table.indexes.iter_mut().filter(|it| it.oid == oid);
         same.for_each(|it| it.state = IndexState::Unreadable);
         Ok(Some(table.into()))
+    }
+
+    /// A routine's error may quote a row, and whoever has changed that routine may have no right to the table.
+    fn without_values(&self, mut failure: Failure, table: &Table, index: &Index) -> Failure {
+        if failure.cause == crate::Cause::Refused
+            && (self
+                .services()
+                .require(catalog::Privileges::SELECT, table.oid))
+            .is_err()
+        {
+            let message = format!(
+                "index \"{}\" cannot take one of its table's rows",
+                index.name
+            );
+            failure.error = SqlError::new(failure.error.state, message);
+        }
+        failure
     }
 
     /// Passes over the rows whose errors it `excuses`, and returns the last of those errors.

@@ -1,6 +1,6 @@
 # H6. Dumps that did not load
 
-Status: mended
+Status: mended, but for one kind
 
 **How it showed.** A load stopped at a trigram operator, at `nextval` in a body, at a check with `IS DISTINCT FROM` on `citext`, and at its first reconnection if the superuser had a new password.
 
@@ -19,6 +19,8 @@ Status: mended
 | have the grant come earlier | `pg_dump` puts all grants in a last pass, whatever the catalog says. |
 
 An index needs no waiver. The load leaves it [unreadable](../indexes-on-routines.md#a-body-that-is-broken-between-two-steps), and the grant builds it.
+
+**Still open.** A unique index whose function gives other results before its grant, and no error, may find duplicates. `pg_restore` with each `--section` in turn has the grants first.
 
 **Cost.** Such an index is built twice, each time in one transaction.
 

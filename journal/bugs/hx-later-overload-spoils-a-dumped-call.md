@@ -1,6 +1,6 @@
 # A later overload took over a dumped call, or made it ambiguous
 
-Status: mended
+Status: mended, but for one kind
 
 **Found by.** The author of [the fixes for dumps](../definitions-keep-their-meaning.md).
 
@@ -10,6 +10,9 @@ Status: mended
 
 **Fix.** `pg_depend` says that the overload depends on whatever holds the call, so `pg_dump` makes it afterwards, as it was made at first. The binder names just the overloads that would spoil the printed call (`binder/src/explicit/rivals.rs`).
 
-**Cost.** `pg_depend` has rows that PostgreSQL's lacks. They bar no `DROP`. If the holder has come to need the overload too, by way of something that was replaced since, no order serves, and `pg_dump` warns of a loop.
+**Cost.** `pg_depend` has rows that PostgreSQL's lacks. They bar no `DROP`.
+
+**Still open.** If a generated column calls the overload, and its own table or any index holds the older call, no order serves: `pg_dump` makes a table whole, and indexes last. That load now fails, where it used to
+give the older call to the overload in silence. A tester proposed to leave the row out of `pg_depend` there, which would bring back the silence. Rename one of the two functions, and dump again.
 
 **Test.** `./dev known-bugs dumps`; `./dev compat dumps`.

@@ -276,3 +276,39 @@ def a_call_that_has_a_domains_name_is_a_cast_only_if_that_converts_nothing(db):
         "CREATE VIEW v AS SELECT amount(1) AS a, amount(2::bigint) AS b, amount('3'::text) AS c",
     ):
         expect(session("TABLE v") == [(1, 200, 3)], session("TABLE v"))
+
+
+@case("wrong", coordinators=1)
+def a_new_body_calls_an_older_overload_and_not_itself(db):
+    """Its routine does not yet exist when its names are looked up."""
+    for session in dumped_and_loaded(
+        db,
+        "CREATE FUNCTION k(numeric) RETURNS text RETURN 'num'",
+        "CREATE FUNCTION k(x int) RETURNS text RETURN CASE WHEN x > 0 THEN 'int' || k(x - 1) ELSE 'end' END",
+    ):
+        expect(session("SELECT k(1)") == [("intnum",)], "it has called itself")
+
+
+@case("promise", coordinators=1, control=False)
+def a_dump_loads_though_one_table_calls_a_polymorphic_function_and_its_later_overload(db):
+    """The overload must come both before and after the table. journal/bugs/hx-later-overload-spoils-a-dumped-call.md."""
+    sessions = dumped_and_loaded(
+        db,
+        "CREATE FUNCTION kind(anyelement) RETURNS text IMMUTABLE LANGUAGE sql AS $$ SELECT 'any' $$",
+        "CREATE TABLE t (n int, a text GENERATED ALWAYS AS (kind(n)) STORED)",
+        "CREATE FUNCTION kind(int) RETURNS text IMMUTABLE RETURN 'int'",
+        "ALTER TABLE t ADD b text GENERATED ALWAYS AS (kind(n)) STORED",
+    )
+    expect_alike(sessions, "INSERT INTO t VALUES (1) RETURNING *")
+
+
+@case("promise", coordinators=1, control=False)
+def a_dump_loads_though_a_unique_index_needs_a_grant_to_compare_citext(db):
+    """Before the grant its function compares text, without an error, and so finds duplicates. journal/bugs/h6-dumps-that-do-not-load.md."""
+    dumped_and_loaded(
+        db,
+        "CREATE ROLE app; CREATE SCHEMA aside; GRANT USAGE ON SCHEMA aside TO app; CREATE EXTENSION citext SCHEMA aside",
+        "CREATE FUNCTION f(x aside.citext) RETURNS bool IMMUTABLE LANGUAGE sql SET search_path = aside AS $$ SELECT x = 'A' $$",
+        "ALTER FUNCTION f OWNER TO app; CREATE TABLE t (a aside.citext); INSERT INTO t VALUES ('a'), ('b')",
+        "CREATE UNIQUE INDEX ON t (f(a))",
+    )

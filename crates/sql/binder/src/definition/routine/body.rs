@@ -39,7 +39,7 @@ impl Editor<'_> {
                 "SQL function with unquoted function body cannot have polymorphic arguments",
             );
         }
-        let mut body = self.with_times_apart(bind_body(routine, &self.names, None)?)?;
+        let mut body = self.with_times_apart(self.first_binding(routine)?)?;
         self.require_schemas(&body.needs)?;
         self.check_result(routine, body.columns)?;
         if let Body::Standard { text, .. } = &mut body.routine.body {
@@ -49,6 +49,20 @@ impl Editor<'_> {
             true => body.routine,
             false => without_bindings(body.routine),
         })
+    }
+
+    /// As in PostgreSQL, a new routine is no rival to the overloads that its body calls. It calls itself
+    /// only if none of those will do, or in a dump, whose calls are spelled to tell them apart.
+    fn first_binding(&self, routine: &Routine) -> Bound<BoundBody> {
+        if self.given.vintage == types::Vintage::New && self.before().routine(routine.oid).is_none()
+        {
+            let mut without = self.names.clone();
+            std::rc::Rc::make_mut(&mut without.catalog).remove(routine.oid);
+            if let Ok(body) = bind_body(routine, &without, None) {
+                return Ok(body);
+            }
+        }
+        bind_body(routine, &self.names, None)
     }
 
     /// Puts a blank after each literal that is read as a time, if its text is also read as something else.
@@ -63,7 +77,7 @@ impl Editor<'_> {
             if let Body::Standard { text, .. } = &mut trial.body {
                 text.replace_range(span, &quote_literal(&apart));
             }
-            let trial = bind_body(&trial, &self.names, None).ok();
+            let trial = self.first_binding(&trial).ok();
             body = trial
                 .filter(|it| it.wording.is_fleeting(&apart))
                 .unwrap_or(body);

@@ -316,7 +316,13 @@ async fn lock_keys(
     if !own_keys.is_empty() {
         // They were not stale when it overwrote them, so its snapshot has what they replaced. A write
         // thus comes to a row that its routine has moved or deleted, and is refused there.
-        let reader = cx.run.reader.clone().detached();
+        let mut reader = cx.run.reader.clone();
+        // A row may be as an earlier statement of its transaction left it.
+        if (own_keys.iter())
+            .all(|it| reader.own_writes_to(it.table()) == coordinator::OwnWrites::Ignored)
+        {
+            reader = reader.detached();
+        }
         let earlier = Box::pin(reader.get(&own_keys)).await?;
         for (answer, row) in own_answers.into_iter().zip(earlier) {
             *answer = row.map_or(Written::Unmatched, |row| Written::Locked(Some(row)));

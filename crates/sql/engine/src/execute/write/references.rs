@@ -27,7 +27,7 @@ impl Context<'_> {
     /// As in PostgreSQL, a parent's foreign keys are seen to before those of the children that their
     /// actions change, and those of one parent in the order in which they were made.
     pub(super) async fn keep_references(&self) -> Result<(), Failure> {
-        let mut turns = Turns::default();
+        let (mut turns, mut defaulted) = (Turns::default(), Vec::new());
         let order = self.action_order();
         loop {
             let departures = mem::take(&mut self.run.after_statement.borrow_mut().departures);
@@ -42,12 +42,21 @@ impl Context<'_> {
                     let links = step.into_iter().map(|departure| departure.link);
                     self.check(self.defer(links.collect())?).await?;
                 } else {
+                    let sets_default =
+                        |it: &&Departure| it.action() == ReferentialAction::SetDefault;
+                    for departure in step.iter().filter(sets_default) {
+                        self.retain(departure.link.size_bytes())?;
+                        defaulted.push(departure.link.clone());
+                    }
                     self.peeking(self.act_on(step, order)).await?;
                 }
             }
         }
         let doubtful = mem::take(&mut self.run.after_statement.borrow_mut().doubtful);
-        self.check(self.defer(doubtful)?).await
+        let mut due = self.defer(doubtful)?;
+        // A default may be the very key that has gone. As in PostgreSQL, that check is never put off.
+        due.extend(defaulted);
+        self.check(due).await
     }
 
     async fn peeking<T>(
@@ -86,12 +95,10 @@ impl Context<'_> {
                         self.doubt(links())?;
                     }
                 }
-                (action, _) => {
+                _ => {
                     for some in alike.chunks(MAX_PARENTS) {
                         self.carry_out(some).await?;
                     }
-                    // The default may be the very key that has gone.
-                    self.doubt(links().filter(|_| action == ReferentialAction::SetDefault))?;
                 }
             }
         }

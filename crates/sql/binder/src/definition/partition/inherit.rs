@@ -216,7 +216,9 @@ impl Editor<'_> {
 
     /// Gives a table's descendants one of its indexes, constraints or triggers.
     pub fn hand_down(&mut self, table: Oid, part: Oid) -> Bound<()> {
-        self.hand_down_as(table, part, None)
+        let top = self.table(table);
+        let constraint = top.constraints.iter().find(|it| it.oid == part);
+        self.hand_down_as(table, part, constraint.map(|it| &*it.name))
     }
 
     fn hand_down_as(&mut self, table: Oid, part: Oid, name: Option<&str>) -> Bound<()> {
@@ -226,7 +228,8 @@ impl Editor<'_> {
     }
 
     /// Gives it to one partition, and to those of that. A constraint comes with the name that it had
-    /// at the top, since a level in between may have had to give it another.
+    /// at the top, since a level in between may have had to give it another. Without one, as
+    /// when a table is attached, those below take the name that this partition gives it.
     pub(super) fn inherit(
         &mut self,
         parent: &Table,
@@ -237,12 +240,11 @@ impl Editor<'_> {
         // The constraint of a key comes with its index.
         let constraint =
             (parent.constraints.iter()).find(|it| it.oid == part && it.index().is_none());
-        let name = name.or(constraint.map(|it| &*it.name));
         let copy = if let Some(index) = parent.index(part) {
             self.inherit_index(parent, translation.index(index), child)?
         } else if let Some(constraint) = constraint {
             let copy = Constraint {
-                name: name.unwrap_or_default().to_owned(),
+                name: name.unwrap_or(&constraint.name).to_owned(),
                 rule: translation.rule(&constraint.rule),
                 comment: None,
                 ..constraint.clone()
@@ -257,7 +259,10 @@ impl Editor<'_> {
         } else {
             return Ok(());
         };
-        self.hand_down_as(child, copy, name)
+        match name {
+            Some(_) => self.hand_down_as(child, copy, name),
+            None => self.hand_down(child, copy),
+        }
     }
 
     /// `copy` still has the OID of the parent's. It takes the place of any earlier copy, and of one by

@@ -66,3 +66,23 @@ roles that share a default privilege fails with XX000.
 PostgreSQL's regression files were run statement by statement against both servers, leaving out what Ledgerline refuses with 0A000.
 `roleattributes` agreed in all 80 statements. Of the 1,102 in `privileges`, 211 were refused so, 862 agreed, and 29 differed. Each of
 those was an error here, about a missing feature such as large objects, or with another SQLSTATE. None allowed what PostgreSQL refuses.
+
+## Which admitted differences leak
+
+Each was weighed against PostgreSQL 15 under default settings. None gives a role data or a right that it could not get there.
+
+| difference | why not |
+|---|---|
+| `(t).a` needs `SELECT` on that column alone | `(t).b` and `(t).*` are refused. |
+| `regtype` needs no `USAGE`, and a missing table in a closed schema gives `42P01` | Any role reads those names in `pg_type` and `pg_class`, on both. |
+| A view hides no rows from a hostile reader | A cast showed a hidden value here in one of three views. A cheap function shows it there. `security_barrier` and row security are refused, and not ignored. |
+| `TEMPORARY` and `BYPASSRLS` govern nothing | Temporary tables and row security are refused. |
+| A foreign key acts though the child's owner has revoked its own rights | An owner can grant them back. |
+| `CONNECTION LIMIT` is for each coordinator | It gives more sessions, and no more rights. |
+| Sessions outlive a new password, or briefly `NOLOGIN`; column grants outlive a table's grant option; `REPLICATION` reads every table | So it is there. |
+| `--insecure`, and a holder of a node's key | Neither is a default or a role. |
+
+Exhausting the room for definitions, or the OIDs, leaks nothing but can stop others' definitions. That remains.
+
+`pg_stats` counts the rows of open transactions, but samples none of their values. `statistics_show_no_value_that_was_never_committed` holds it to that.
+Two stories in `testing/sim/tests/rules/privileges.rs` revoke before every leader is killed, and while a coordinator is cut off with the deposed oracle. Both passed at once.

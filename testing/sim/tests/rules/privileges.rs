@@ -5,6 +5,7 @@
 use std::future::pending;
 use std::pin::pin;
 
+use base::GroupId;
 use futures_lite::future::zip;
 use node::SplitOrder;
 use protocol::{Prepare, Verb};
@@ -119,6 +120,82 @@ fn a_coordinator_that_was_cut_off_during_a_revocation_honours_it() {
                 let answer = bank.stalled(100 * MILLISECOND, clerk.run(statement)).await;
                 bank.cluster.network.heal();
                 assert_eq!(state(answer.await), REFUSED);
+            });
+        }
+    }
+}
+
+/// What a clerk has done before a revocation, and what it then tries.
+const INTERRUPTED: [(&str, &str); 6] = [
+    (READ, READ),
+    (READ, "UPDATE accounts SET balance = 0 WHERE id = alice"),
+    ("BEGIN; TABLE accounts", READ),
+    ("BEGIN ISOLATION LEVEL READ COMMITTED; TABLE accounts", READ),
+    (
+        "BEGIN; DECLARE c CURSOR FOR TABLE accounts; FETCH c",
+        "FETCH c",
+    ),
+    (
+        "BEGIN; UPDATE accounts SET balance = 0 WHERE id = alice",
+        "COMMIT",
+    ),
+];
+
+/// The oracles' group, and every shard's, since one of those keeps the catalog.
+async fn fail_all_leaders_over(bank: &Bank<'_>) {
+    for group in bank
+        .cluster
+        .groups()
+        .filter(|it| *it == GroupId::ORACLE || it.shard().is_some())
+    {
+        bank.depose(group).await.crash();
+        bank.cluster.heal();
+        bank.cluster.caught_up().await;
+    }
+}
+
+#[test]
+fn a_revocation_outlasts_every_leader_that_knew_of_it() {
+    for (before, after) in INTERRUPTED {
+        tell(async |bank| {
+            let mut clerk = clerk(bank).await;
+            clerk.run(before).await.unwrap();
+            revoke(bank, REVOCATIONS[0]).await;
+            fail_all_leaders_over(bank).await;
+            let refusal = state(clerk.run(after).await);
+            // An open write has also lost its lock.
+            assert!(
+                refusal == REFUSED || (after, &*refusal) == ("COMMIT", "40001"),
+                "{after}: {refusal}"
+            );
+            clerk.run("ROLLBACK").await.unwrap();
+            assert_eq!(state(clerk.run(READ).await), REFUSED);
+            assert_eq!(bank.balances().await, [100, 100]);
+        });
+    }
+}
+
+#[test]
+fn a_deposed_oracle_prolongs_no_right_for_a_coordinator_that_is_cut_off_with_it() {
+    for (before, after) in INTERRUPTED {
+        for revocation in &REVOCATIONS[..2] {
+            tell(async |bank| {
+                let (cluster, mut clerk) = (&bank.cluster, clerk(bank).await);
+                clerk.run(before).await.unwrap();
+                let old = cluster.leader(GroupId::ORACLE).unwrap();
+                cluster.forbid_detours();
+                // The clerk's coordinator still reaches the shards, and the old oracle alone.
+                for other in cluster.oracles.iter().filter(|it| it.name() != old.name()) {
+                    cluster
+                        .network
+                        .isolate(other, [&*old, &*cluster.coordinators[1]]);
+                }
+                cluster.network.isolate(&old, [&*cluster.coordinators[0]]);
+                revoke(bank, revocation).await;
+                let answer = bank.stalled(100 * MILLISECOND, clerk.run(after)).await;
+                cluster.heal();
+                assert_eq!(state(answer.await), REFUSED, "{after}");
+                assert_eq!(bank.balances().await, [100, 100]);
             });
         }
     }

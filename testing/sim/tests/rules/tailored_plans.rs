@@ -158,3 +158,34 @@ fn analyze_straight_after_a_load_sees_all_of_it() {
         }
     });
 }
+
+#[test]
+fn statistics_show_no_value_that_was_never_committed() {
+    tell(async |_, _, client| {
+        let table = "CREATE TABLE notes (id int PRIMARY KEY, note text);
+            INSERT INTO notes SELECT n, 'public' FROM generate_series(1, 200) n";
+        client.execute(table).await.unwrap();
+        // Enough for every shard to put it in its store before it commits.
+        let load =
+            "INSERT INTO notes SELECT n, repeat('secret', 80) FROM generate_series(201, 40000) n";
+        let shown = "SELECT (s::text ~ 'public')::int, (s::text ~ 'secret')::int
+            FROM (SELECT most_common_vals, histogram_bounds FROM pg_stats WHERE tablename = 'notes' AND attname = 'note') s";
+        for step in [
+            "BEGIN",
+            load,
+            "ROLLBACK",
+            "BEGIN; SAVEPOINT s",
+            load,
+            "ROLLBACK TO s",
+            "COMMIT",
+        ] {
+            client.execute(step).await.unwrap();
+            client.execute("ANALYZE notes").await.unwrap();
+            assert_eq!(
+                client.execute(shown).await.unwrap().integers(),
+                [[1, 0]],
+                "{step}"
+            );
+        }
+    });
+}

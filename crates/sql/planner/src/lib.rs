@@ -122,16 +122,19 @@ fn plan_with(
     (planner.facts, planner.may_spread) = (facts, may_spread);
     planner.unsuited_indexes = statement.unsuited_indexes;
     planner.plan_context.reentry.add(reentry);
+    let foreseen = reentry.with_writes(&statement.work, &statement.nested, catalog);
+    planner.steps_common_writes = foreseen.is_between_rows;
     planner.plan_nested(statement.nested)?;
     let root = match statement.work {
         Work::Select(query) => Root::Query(planner.query(&query)?),
         Work::Declare(query, columns) => Root::Declare(planner.query(&query)?, columns),
-        Work::Write(write) => Root::Write(planner.write(write)?),
+        Work::Write(write) => Root::Write(planner.write(write, false)?),
         Work::Load(load) => {
             Root::Load(Load::new(load, &mut planner.plan_context.reentry, catalog).into())
         }
         Work::Utility => Root::Utility,
     };
+    planner.plan_context.reentry.add(foreseen);
     let facts = std::mem::take(&mut planner.facts);
     let mut plan_context = planner.finish()?;
     plan_context.takes_explicit_locks = takes_explicit_locks;
@@ -191,7 +194,7 @@ pub fn lone_query(query: &Relation, catalog: &Rc<Catalog>) -> Planned<(Node, Pla
 /// Likewise, of a write.
 pub fn lone_write(write: binder::Write, catalog: &Rc<Catalog>) -> Planned<(Write, PlanContext)> {
     let mut planner = Planner::new(catalog, 0..0, Uses::default());
-    let (write, mut plan_context) = (planner.write(write)?, planner.finish()?);
+    let (write, mut plan_context) = (planner.write(write, false)?, planner.finish()?);
     plan_context.basis = Basis::of_write(&write);
     Ok((write, plan_context))
 }

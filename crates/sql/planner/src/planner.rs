@@ -77,6 +77,8 @@ pub struct Planner {
     pub(crate) facts: Facts,
     /// Whether joins, and whatever follows them, may run at the shards or on other threads.
     pub(crate) may_spread: bool,
+    /// Whether routines could tell how far a write in WITH has run ahead of its readers.
+    pub(crate) steps_common_writes: bool,
     /// One of the columns of each scan whose rows are locked or changed.
     pub(crate) locked_scans: BTreeSet<Id>,
     /// See [`binder::BoundStatement::unsuited_indexes`].
@@ -102,6 +104,7 @@ impl Planner {
         Self {
             facts: Facts::default(),
             may_spread: false,
+            steps_common_writes: false,
             plan_context: PlanContext::new(catalog),
             uses,
             locked_scans: BTreeSet::new(),
@@ -167,7 +170,8 @@ impl Planner {
                 (CommonBody::Query(built.node), built.estimate)
             }
             CommonTableBody::Write(it) => {
-                (CommonBody::Write(self.write(*it)?.into()), Estimate::FEW)
+                let write = self.write(*it, self.steps_common_writes)?;
+                (CommonBody::Write(write.into()), Estimate::FEW)
             }
         };
         self.common_estimates.push(estimate);

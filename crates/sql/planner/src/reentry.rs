@@ -38,6 +38,28 @@ impl Reentry {
         reentry
     }
 
+    /// Adds those of all of a statement's writes before any is planned, if one is in WITH. How that
+    /// one is planned depends on the others.
+    pub(crate) fn with_writes(mut self, work: &Work, nested: &Nested, catalog: &Catalog) -> Self {
+        let mut writes =
+            Vec::from_iter(nested.common_tables.iter().filter_map(|it| match &it.body {
+                CommonTableBody::Query(_) => None,
+                CommonTableBody::Write(write) => Some(&**write),
+            }));
+        if let Work::Write(write) = work
+            && !writes.is_empty()
+        {
+            writes.push(write);
+        }
+        for write in writes {
+            self.add_write(write, catalog);
+            for partition in catalog.with_descendants(&write.table) {
+                self.add_rows(partition, &Firings::of(write), catalog);
+            }
+        }
+        self
+    }
+
     pub(crate) fn add(&mut self, other: Self) {
         let Self {
             happens,

@@ -28,6 +28,7 @@ mod handovers;
 mod hard_cases;
 mod heavy;
 mod history;
+mod large_writes;
 mod leases;
 mod lock_order;
 mod locked_rows;

@@ -2,7 +2,7 @@
 //! transaction if they are deferred. The actions of foreign keys add to their statement's queue.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -16,7 +16,8 @@ use parser::ast::plpgsql::TRIGGER_VARIABLES;
 use planner::{Departure, PlanContext};
 use types::{Array, SqlError, Type, Value};
 
-use super::spilled_firings::SpilledFirings;
+use super::firing_list::FiringList;
+use super::spill::{ListReader, SpillList};
 use super::{Context, Executor, Run};
 use crate::{CommandTag, Failure, RowSink, SessionState};
 
@@ -36,7 +37,7 @@ pub struct Firing {
 
 /// The old rows and the new of all that one statement has done to one table by one kind of event.
 #[derive(Default)]
-pub struct TransitionTables(RefCell<[Vec<Value>; 2]>);
+pub struct TransitionTables(RefCell<[SpillList<Value>; 2]>);
 
 /// What one statement has fired, and has yet to.
 ///
@@ -46,11 +47,9 @@ pub struct TransitionTables(RefCell<[Vec<Value>; 2]>);
 #[derive(Default)]
 pub struct TriggerQueue {
     open: Vec<OpenEvent>,
+    /// By place, the firings for statements. Each for a row that reads transition tables is also here, without its rows.
     waiting: BTreeMap<u64, Firing>,
-    /// What the firings for rows among those take.
-    waiting_bytes: usize,
-    /// The later ones that cannot be deferred and read no transition table, once that is too much.
-    spilled: Option<Box<SpilledFirings>>,
+    for_rows: Option<Box<FiringList>>,
     last_place: u64,
     /// The firings before this place count as having happened.
     reached: u64,
@@ -67,7 +66,7 @@ struct OpenEvent {
 
 impl TriggerQueue {
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        self.waiting.is_empty() && self.for_rows.is_none()
     }
 
     pub fn has_begun(&self, table: Oid) -> bool {
@@ -122,10 +121,12 @@ impl TriggerQueue {
 }
 
 impl TransitionTables {
-    pub fn add(&self, rows: &[Value; 2]) {
-        for (table, row) in self.0.borrow_mut().iter_mut().zip(rows) {
-            table.extend(Some(row).filter(|it| !it.is_null()).cloned());
+    pub async fn add(&self, cx: &Context<'_>, rows: &[Value; 2]) -> Result<(), SqlError> {
+        for (side, row) in rows.iter().enumerate().filter(|it| !it.1.is_null()) {
+            let pushed = self.0.borrow_mut()[side].push(cx, row.clone(), row.size_bytes());
+            pushed.await?;
         }
+        Ok(())
     }
 }
 
@@ -291,73 +292,50 @@ impl Context<'_> {
     }
 
     pub(super) async fn fire_later(&self, firing: Firing) -> Result<(), SqlError> {
-        let is_plain = firing.transition_tables.is_none() && firing.definition().deferral.is_none();
-        if is_plain && self.run.triggers.borrow().waiting_bytes > self.executor.run_bytes() {
-            return Box::pin(self.spill(firing)).await;
-        }
-        let bytes = firing.size_bytes();
-        self.retain(bytes)?;
-        let mut queue = self.run.triggers.borrow_mut();
-        queue.waiting_bytes += bytes;
-        queue.push(firing);
-        Ok(())
-    }
-
-    async fn spill(&self, firing: Firing) -> Result<(), SqlError> {
-        let (place, spilled) = {
-            let mut queue = self.run.triggers.borrow_mut();
+        let pushed = {
+            let queue = &mut *self.run.triggers.borrow_mut();
             queue.last_place += 1;
-            (queue.last_place, queue.spilled.take())
+            if firing.transition_tables.is_some() {
+                self.retain(size_of::<Firing>())?;
+                let rows = [Value::Null, Value::Null];
+                queue.waiting.insert(
+                    queue.last_place,
+                    Firing {
+                        rows,
+                        ..firing.clone()
+                    },
+                );
+            }
+            (queue.for_rows.get_or_insert_default()).push(self, (queue.last_place, firing))
         };
-        let mut spilled =
-            spilled.unwrap_or_else(|| SpilledFirings::new(&self.executor.spill_resources()).into());
-        let added = spilled.add(place, firing).await;
-        match self.run.triggers.borrow_mut().spilled.replace(spilled) {
-            None => added,
-            Some(_) => Err(SqlError::internal("two firings were queued at once")),
-        }
+        pushed.await
     }
 
     /// For the end of the statement. As in PostgreSQL, what is deferred is set aside before any fires.
     pub(super) async fn fire_waiting(&self) -> Result<(), Failure> {
-        let (waiting, spilled) = {
-            let mut queue = self.run.triggers.borrow_mut();
-            queue.waiting_bytes = 0;
-            (std::mem::take(&mut queue.waiting), queue.spilled.take())
-        };
-        let mut held = VecDeque::from(self.defer_firings(waiting, |it| &it.1)?);
-        if let Some(spilled) = spilled {
-            Box::pin(self.fire_spilled(*spilled, &mut held)).await?;
-        }
-        for (_, firing) in held {
-            self.fire(&firing).await?;
-        }
-        Ok(())
-    }
-
-    /// Fires each after those of `held` that come before it.
-    async fn fire_spilled(
-        &self,
-        spilled: SpilledFirings,
-        held: &mut VecDeque<(u64, Firing)>,
-    ) -> Result<(), Failure> {
-        let mut spilled = spilled.finish().await?;
-        while let Some((place, firing)) = spilled.next().await? {
-            while let Some((_, earlier)) = held.pop_front_if(|it| it.0 < place) {
-                self.fire(&earlier).await?;
+        let mut for_statements = std::mem::take(&mut self.run.triggers.borrow_mut().waiting)
+            .into_iter()
+            .filter(|(_, it)| it.definition().level == TriggerLevel::Statement)
+            .peekable();
+        let for_rows = self.run.triggers.borrow_mut().for_rows.take();
+        if let Some(for_rows) = for_rows {
+            let mut for_rows = self.defer_firings(*for_rows).await?.into_reader();
+            while let Some((place, firing)) = for_rows.next(self).await? {
+                while let Some((_, earlier)) = for_statements.next_if(|it| it.0 < place) {
+                    self.fire(&earlier).await?;
+                }
+                self.fire(&firing).await?;
             }
+        }
+        for (_, firing) in for_statements {
             self.fire(&firing).await?;
         }
         Ok(())
     }
 
-    pub(super) fn transition_rows(&self, is_new: bool) -> Rows {
+    pub(super) fn transition_rows(&self, is_new: bool) -> ListReader<Value> {
         let tables = self.run.transition_tables.clone().unwrap_or_default();
-        Box::new((0..).map_while(move |place: usize| {
-            Some(Ok(vec![
-                tables.0.borrow()[usize::from(is_new)].get(place)?.clone(),
-            ]))
-        }))
+        tables.0.borrow()[usize::from(is_new)].clone().into_reader()
     }
 }
 

@@ -5,12 +5,15 @@
 //! the row's first, then those of its unique indexes, in order. That is also the order in which
 //! PostgreSQL would find a duplicate.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use base::Key;
 use coordinator::{Aim, Change, Mode};
+use serde::{Deserialize, Serialize};
+use types::Value;
 
-use super::{Events, Link, RowEvent};
+use super::{End, Events, Link, Reference, RowEvent};
 
 /// A batch is full once it is this large, so that it fits in a frame.
 const MAX_BYTES: usize = 1 << 20;
@@ -153,5 +156,71 @@ impl Batch {
             self.later.resize_with(round, Vec::new);
         }
         &mut self.later[place]
+    }
+}
+
+/// A batch in a form that can go to a temporary file.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PackedBatch {
+    rekeyed: Vec<Key>,
+    first: Changes,
+    later: Vec<Changes>,
+    /// Each has the number that the [`Packer`] gave to its foreign key.
+    links: Vec<(usize, Vec<Value>, End, bool)>,
+    events: Events,
+    bytes: usize,
+}
+
+/// Keeps the foreign keys that its packed batches refer to.
+#[derive(Default)]
+pub struct Packer(Vec<Rc<Reference>>);
+
+impl Packer {
+    pub fn pack(&mut self, batch: Batch) -> PackedBatch {
+        let Batch {
+            rekeyed,
+            first,
+            later,
+            links,
+            events,
+            bytes,
+        } = batch;
+        let pack = |link: Link| {
+            let known = self.0.iter().position(|it| Rc::ptr_eq(it, &link.reference));
+            let number = known.unwrap_or(self.0.len());
+            self.0.extend(known.is_none().then_some(link.reference));
+            (number, link.values, link.end, link.may_dangle)
+        };
+        PackedBatch {
+            rekeyed,
+            first,
+            later,
+            links: links.into_iter().map(pack).collect(),
+            events,
+            bytes,
+        }
+    }
+
+    pub fn unpack(&self, packed: PackedBatch) -> Batch {
+        let PackedBatch {
+            rekeyed,
+            first,
+            later,
+            links,
+            events,
+            bytes,
+        } = packed;
+        let unpack = |(number, values, end, may_dangle): (usize, _, _, _)| Link {
+            may_dangle,
+            ..self.0[number].link(values, end)
+        };
+        Batch {
+            rekeyed,
+            first,
+            later,
+            links: links.into_iter().map(unpack).collect(),
+            events,
+            bytes,
+        }
     }
 }

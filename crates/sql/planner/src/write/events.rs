@@ -3,10 +3,11 @@
 use base::Key;
 use bytes::Bytes;
 use catalog::Oid;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// One row's insert, update or delete.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct RowEvent {
     pub table: Oid,
     pub old: Option<Bytes>,
@@ -16,7 +17,7 @@ pub struct RowEvent {
     pub takes: Vec<Key>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Events {
     pub rows: Vec<RowEvent>,
     /// How many [moves](RowEvent::is_move), of this batch or of earlier ones, it completes.
@@ -25,10 +26,10 @@ pub struct Events {
 }
 
 /// What has been done to each table of which no change log tells.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct UnloggedWrites(SmallVec<[(Oid, KeyChanges); 4]>);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct KeyChanges {
     pub takes: bool,
     pub frees: bool,

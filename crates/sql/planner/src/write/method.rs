@@ -18,8 +18,16 @@ use crate::{Access, CommandTag, Planned, Planner};
 /// A mutation travels with every key. One that is larger than this is applied at the coordinator instead.
 const MAX_REPEATED_NODES: usize = 512;
 
+/// When an UPDATE or a DELETE must bring its rows to the coordinator.
+#[derive(Clone, Copy, PartialEq)]
+enum Rewriting {
+    IfShardsCannot,
+    OfSeveralRows,
+    Always,
+}
+
 impl Planner {
-    pub(crate) fn write(&mut self, write: binder::Write) -> Planned<Write> {
+    pub(crate) fn write(&mut self, write: binder::Write, should_step: bool) -> Planned<Write> {
         let catalog = self.catalog().clone();
         self.plan_context.reentry.add_write(&write, &catalog);
         let events = crate::Firings::of(&write);
@@ -43,19 +51,22 @@ impl Planner {
             || self.plan_context.reentry.is_between_rows && returning.is_some()
             || firings.is_some()
             || table.partitioning.is_some();
+        let is_stepped = should_step && returning.is_some() && may_step(&kind, &table, overlap);
+        let rewriting = match (must_see_rows, is_stepped) {
+            (true, _) => Rewriting::Always,
+            (false, true) => Rewriting::OfSeveralRows,
+            (false, false) => Rewriting::IfShardsCannot,
+        };
         let tag: fn(_) -> _ = match kind {
             WriteKind::Insert(_) => CommandTag::Insert,
             WriteKind::Update(..) => CommandTag::Update,
             WriteKind::Merge(..) => CommandTag::Merge,
             WriteKind::Delete(_) => CommandTag::Delete,
         };
-        let (method, blind_method) = self.methods(
-            kind,
-            (&target, returning.as_deref()),
-            overlap,
-            must_see_rows,
-        )?;
+        let (method, blind_method) =
+            self.methods(kind, (&target, returning.as_deref()), overlap, rewriting)?;
         let mut write = Write {
+            is_stepped: is_stepped && !matches!(method, Method::Mutate(_)),
             routing: None,
             target,
             method,
@@ -78,7 +89,7 @@ impl Planner {
         kind: WriteKind,
         (target, returning): (&Target, Option<&[Expr]>),
         overlap: Overlap,
-        must_see_rows: bool,
+        rewriting: Rewriting,
     ) -> Planned<(Method, Option<super::MutateEach>)> {
         let (choice, assignments) = match kind {
             WriteKind::Insert(insertion) => {
@@ -107,7 +118,7 @@ impl Planner {
             returning,
         };
         let blind_method = self.mutate_each_joined(&changing, overlap)?;
-        Ok((self.change(changing, overlap, must_see_rows)?, blind_method))
+        Ok((self.change(changing, overlap, rewriting)?, blind_method))
     }
 
     /// Whether a locking clause may run on a write's table between two of the rows that it changes.
@@ -152,10 +163,19 @@ impl Planner {
         &mut self,
         changing: Changing<'_>,
         overlap: Overlap,
-        must_see_rows: bool,
+        rewriting: Rewriting,
     ) -> Planned<Method> {
-        if !must_see_rows && let Some(mutate) = self.mutate(&changing, overlap)? {
-            return Ok(Method::Mutate(mutate));
+        if rewriting != Rewriting::Always
+            && let Some(mutate) = self.mutate(&changing, overlap)?
+        {
+            let has_one_key = matches!(&mutate.keys, Keys::Named(it) if it.names_one_key());
+            // Additions must not come to wait for each other.
+            if rewriting == Rewriting::IfShardsCannot
+                || has_one_key
+                || mutate.mutation.may_be_reserved()
+            {
+                return Ok(Method::Mutate(mutate));
+            }
         }
         self.rewrite(changing).map(Method::Rewrite)
     }
@@ -262,6 +282,21 @@ impl Planner {
             may_repeat,
         })
     }
+}
+
+/// Whether a write can stop between rows without a key being taken before another row has freed it.
+fn may_step(kind: &WriteKind, table: &Table, overlap: Overlap) -> bool {
+    let is_in_a_key = |assignment: &Assignment| {
+        let unique = table.indexes.iter().filter(|it| it.is_unique());
+        table.key.contains(&assignment.column)
+            || (unique.flat_map(|it| it.expressions())).any(|it| reads(it, assignment.column))
+    };
+    !overlap.is_written
+        && match kind {
+            WriteKind::Insert(_) | WriteKind::Delete(_) => true,
+            WriteKind::Update(_, assignments) => !assignments.iter().any(is_in_a_key),
+            WriteKind::Merge(..) => false,
+        }
 }
 
 /// Renumbers its parameters from 0, and lists their old numbers.

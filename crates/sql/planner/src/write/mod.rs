@@ -24,7 +24,7 @@ use catalog::{Catalog, Table};
 use coordinator::{Change, RowFilter, Search};
 use types::{Echo, Expr, Mutation, Value};
 
-pub use batch::{Batch, Changes};
+pub use batch::{Batch, Changes, PackedBatch, Packer};
 pub use children::{action, any_child};
 pub use each::MutateEach;
 pub use events::{Events, KeyChanges, RowEvent, UnloggedWrites};
@@ -51,6 +51,8 @@ pub struct Write {
     pub overlap: Overlap,
     /// Present if it fires triggers. It then has no [`Method::Mutate`].
     pub firings: Option<Box<Firings>>,
+    /// Whether it is in WITH, and must run no further than its rows are read, since routines could tell.
+    pub is_stepped: bool,
 }
 
 pub enum Method {
@@ -134,6 +136,7 @@ impl Load {
             tag: CommandTag::Copy,
             overlap: Overlap::default(),
             firings: firings.clone().on(&load.table),
+            is_stepped: false,
         };
         write.route(&firings, reentry, catalog);
         Self {

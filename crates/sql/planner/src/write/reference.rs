@@ -12,6 +12,7 @@ use std::rc::Rc;
 
 use base::{Key, TableId};
 use catalog::{Catalog, Constraint, ForeignKey, Index, Match, Oid, ReferentialAction, Table};
+use serde::{Deserialize, Serialize};
 use types::{Expr, SqlError, SqlState, Type, Value, key, row};
 
 pub struct Reference {
@@ -43,7 +44,7 @@ pub struct Link {
 }
 
 /// The end of a foreign key at which something was written.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum End {
     Child,
     Parent,

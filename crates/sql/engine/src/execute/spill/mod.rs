@@ -1,15 +1,18 @@
 //! Keeps on disk the rows that a statement cannot hold.
 //!
-//! There is one mechanism, a stable merge sort. Sorts, groups and held cursors use it as it is.
+//! The main mechanism is a stable merge sort. Sorts, groups and held cursors use it as it is.
 //! Hash joins and set operations sort by their keys, and then back into the order of their input.
+//! What a write keeps for later, or for its triggers, needs no sort and goes in a [`SpillList`].
 //! Other threads do the sorting, the merging and all that touches a file.
 
+mod list;
 mod merge;
 mod run;
 mod sorter;
 
 use types::{Accumulator, Direction, Nulls, SortKey, Value, row};
 
+pub use list::{ListReader, SpillList};
 pub use run::{Quota, Resources, Run, RunFile};
 pub use sorter::{Sorted, Sorter};
 

@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use base::scratch::ScratchFile;
 use base::{Host, codec, effort};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use types::{SqlError, SqlState};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -82,7 +84,7 @@ impl RunFile {
         }))
     }
 
-    fn append(&self, entries: &[Entry]) -> Result<Block, SqlError> {
+    pub(super) fn append<T: Serialize>(&self, entries: &[T]) -> Result<Block, SqlError> {
         let bytes = codec::encode(entries);
         effort::progress(codec::EFFORT_FOR_A_BYTE * bytes.len());
         let (length, max_bytes) = (bytes.len() as u64, self.quota.max_bytes);
@@ -103,7 +105,7 @@ impl RunFile {
         })
     }
 
-    fn read(&self, block: &Block) -> Result<Vec<Entry>, SqlError> {
+    pub(super) fn read<T: DeserializeOwned>(&self, block: &Block) -> Result<Vec<T>, SqlError> {
         let mut bytes = vec![0; block.length];
         (self.file.read_at(block.offset, &mut bytes)).map_err(unusable)?;
         effort::progress(codec::EFFORT_FOR_A_BYTE * bytes.len());
@@ -128,7 +130,8 @@ fn unusable(error: io::Error) -> SqlError {
         .with_hint("A coordinator keeps them in its --dir, or else in TMPDIR.")
 }
 
-struct Block {
+#[derive(Clone)]
+pub(super) struct Block {
     offset: u64,
     length: usize,
     checksum: u64,

@@ -22,11 +22,11 @@ const RUNS_PER_MERGE: usize = 2;
 /// Sorted rows are handed over in batches of this part of a run.
 const BATCHES_PER_RUN: usize = 4;
 
-type Job<T> = LocalFuture<'static, Result<T, SqlError>>;
+pub(super) type Job<T> = LocalFuture<'static, Result<T, SqlError>>;
 
 impl Resources {
     /// The job keeps `charge` until it ends, even if nobody waits for it any more.
-    fn start<T: Send + 'static>(
+    pub(super) fn start<T: Send + 'static>(
         &self,
         pool: Pool,
         charge: Charge,

@@ -12,7 +12,7 @@ use super::sets::Seen;
 use super::{Pulled, Source, Stream, pick};
 use crate::execute::evaluate::with_slots;
 use crate::execute::memory::MemoryReservation;
-use crate::execute::write::{Field, LateRows, Superseded};
+use crate::execute::write::{Field, LateRows, SteppedWrite, Superseded};
 use crate::execute::{Context, Parameters, Row};
 use crate::{Failure, ResultColumn, RowSink};
 
@@ -21,6 +21,9 @@ use crate::{Failure, ResultColumn, RowSink};
 pub struct Spool {
     has_started: bool,
     rest: Option<Stream>,
+    rest_of_write: Option<Box<SteppedWrite>>,
+    /// Stays set if a step of that fails or is abandoned.
+    is_in_a_step: bool,
     rows: Vec<Row>,
     /// In a blind transaction, the rows that are yet to come. `rows` has nulls for what is not known.
     late: LateRows,
@@ -30,7 +33,7 @@ pub struct Spool {
 }
 
 impl Spool {
-    /// A write runs to its end at once.
+    /// A write runs to its end at once, unless it is stepped.
     async fn start(
         &mut self,
         cx: &Context<'_>,
@@ -44,12 +47,36 @@ impl Spool {
         let parameters = with_slots(&cx.run.parameters, table.slots.iter().copied(), arguments);
         match &table.body {
             CommonBody::Query(node) => self.rest = Some(Stream::open(node, &parameters)),
+            CommonBody::Write(write) if write.is_stepped && !cx.txn().await.is_speculative() => {
+                self.rest_of_write = Some(SteppedWrite::new(write, parameters).into());
+            }
             CommonBody::Write(write) => {
                 (_, self.superseded) =
                     Box::pin(cx.write(write, &parameters, &mut Filling(self, cx))).await?;
                 self.superseded.withhold(cx);
             }
         }
+        Ok(())
+    }
+
+    /// Goes on with a stepped write until it has given `count` rows, or has ended.
+    async fn write_until(
+        &mut self,
+        cx: &Context<'_>,
+        index: usize,
+        count: usize,
+    ) -> Result<(), Failure> {
+        if std::mem::replace(&mut self.is_in_a_step, true) {
+            return Err(SqlError::internal("a write in WITH was left half done").into());
+        }
+        while self.rows.len() < count
+            && let CommonBody::Write(write) = &cx.run.plan_context.common_tables[index].body
+            && let Some(mut rest) = self.rest_of_write.take()
+            && Box::pin(rest.step(cx, write, &mut Filling(self, cx))).await?
+        {
+            self.rest_of_write = Some(rest);
+        }
+        self.is_in_a_step = false;
         Ok(())
     }
 
@@ -101,13 +128,14 @@ impl Context<'_> {
         Ok(LateRows([picks.outputs.iter().map(field).collect()].into()))
     }
 
-    /// Runs the writes of WITH that nothing has read, the last first, as PostgreSQL does.
+    /// Runs what nothing has read of the writes of WITH, the last first, as PostgreSQL does.
     pub(in crate::execute) async fn finish_common_writes(&self) -> Result<(), Failure> {
         for (index, table) in self.run.plan_context.common_tables.iter().enumerate().rev() {
             if let CommonBody::Write(_) = table.body {
                 let spool = self.run.kept.spool(index, &[]);
                 let spool = &mut *spool.lock().await;
                 spool.start(self, index, Row::new()).await?;
+                spool.write_until(self, index, usize::MAX).await?;
                 spool.superseded.reveal(self, usize::MAX);
             }
         }
@@ -156,6 +184,7 @@ impl Source for Sharing {
         if !spool.late.0.iter().all(is_known) {
             return Err(Failure::needs_snapshot());
         }
+        spool.write_until(cx, common.index, self.given + 1).await?;
         if self.given == spool.rows.len() {
             let Some(rest) = &mut spool.rest else {
                 spool.superseded.reveal(cx, usize::MAX);

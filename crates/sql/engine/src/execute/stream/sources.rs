@@ -10,6 +10,7 @@ use types::{Expr, Operation, SqlError, Value, row};
 
 use crate::execute::catalog_reads::{Lookup, rows_with_key};
 use crate::execute::routine::Paused;
+use crate::execute::spill::ListReader;
 use crate::execute::trigger::Rows;
 
 use super::{Pace, Pulled, Source, Stream, pick};
@@ -109,6 +110,7 @@ struct Expansion {
 struct Elements {
     ready: std::iter::Fuse<Rows>,
     rest: Option<Box<Paused>>,
+    transition_rows: Option<Box<ListReader<Value>>>,
 }
 
 impl Elements {
@@ -118,8 +120,16 @@ impl Elements {
             self.rest = rows.take_rest();
             self.ready = (Box::new(rows.into_iter().map(Ok)) as Rows).fuse();
         }
+        if let Some(rows) = &mut self.transition_rows {
+            self.ready = next_of(rows, cx).await?.fuse();
+        }
         Ok(())
     }
+}
+
+async fn next_of(records: &mut ListReader<Value>, cx: &Context<'_>) -> Result<Rows, SqlError> {
+    let record = Box::pin(records.next(cx)).await?;
+    Ok(Box::new(record.into_iter().map(|it| Ok(vec![it]))))
 }
 
 /// The function and its arguments, unless this is an ordinary expression, which is its own argument.
@@ -157,7 +167,7 @@ impl Expansion {
         for call in &set.calls {
             let (function, arguments) = parts(call);
             let values = (values.split_off(..arguments.len())).expect("each has been evaluated");
-            let mut rest = None;
+            let (mut rest, mut transition_rows) = (None, None);
             let elements: Rows = match function {
                 Some(Operation::Function(function, ty)) if call.width == 1 => {
                     function.values(ty, values)?
@@ -177,12 +187,18 @@ impl Expansion {
                         _ => rows,
                     }
                 }
-                Some(_) => cx.transition_rows(values[0] == true.into()),
+                Some(_) => {
+                    let mut rows = cx.transition_rows(values[0] == true.into());
+                    let first = next_of(&mut rows, cx).await?;
+                    transition_rows = Some(Box::new(rows));
+                    first
+                }
                 None => Box::new(std::iter::once(Ok(values.to_vec()))),
             };
             calls.push(Elements {
                 ready: elements.fuse(),
                 rest,
+                transition_rows,
             });
         }
         let count = 0;

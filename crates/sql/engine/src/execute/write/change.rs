@@ -178,29 +178,38 @@ impl<S: RowSink> Writer<'_, '_, S> {
         {
             return self.mutate_each(each, joined).await;
         }
-        let may_repeat = rewrite.may_repeat || self.write.overlap.is_written;
         let mut found = Stream::open(&rewrite.rows, self.parameters);
         while let Some(rows) = self.next_to_lock(&mut found).await? {
-            for mut row in rows {
-                if may_repeat && !self.cx.touch(&self.write.key_of(&row)?)? {
+            self.rewrite_rows(rewrite, rows).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn rewrite_rows(
+        &mut self,
+        rewrite: &Rewrite,
+        rows: Vec<Row>,
+    ) -> Result<(), Failure> {
+        let may_repeat = rewrite.may_repeat || self.write.overlap.is_written;
+        for mut row in rows {
+            if may_repeat && !self.cx.touch(&self.write.key_of(&row)?)? {
+                continue;
+            }
+            if let Some(assigned) = &rewrite.assigned {
+                let values = row.split_off(row.len() - assigned.len());
+                let joined = row.split_off(self.table().columns.len());
+                let Some(new) = self.update(&row, assigned, values).await? else {
                     continue;
-                }
-                if let Some(assigned) = &rewrite.assigned {
-                    let values = row.split_off(row.len() - assigned.len());
-                    let joined = row.split_off(self.table().columns.len());
-                    let Some(new) = self.update(&row, assigned, values).await? else {
-                        continue;
-                    };
-                    row = new;
-                    row.extend(joined);
-                } else if !self.delete(&row).await? {
-                    continue;
-                }
-                self.count(row);
-                self.cx.breathe(1);
-                if self.is_full() {
-                    self.flush().await?;
-                }
+                };
+                row = new;
+                row.extend(joined);
+            } else if !self.delete(&row).await? {
+                continue;
+            }
+            self.count(row);
+            self.cx.breathe(1);
+            if self.is_full() {
+                self.flush().await?;
             }
         }
         Ok(())

@@ -12,6 +12,7 @@ use parser::ast::{SetConstraints, Timing};
 use planner::{Link, PlanContext, Reference};
 use types::SqlError;
 
+use crate::execute::firing_list::FiringList;
 use crate::execute::memory::Share;
 use crate::execute::trigger::Firing;
 use crate::execute::{Context, Executor, Run};
@@ -28,8 +29,7 @@ struct State {
     named: HashMap<Oid, Timing>,
     lots: Vec<Rc<Lot>>,
     bytes: usize,
-    firings: imbl::Vector<Rc<(Firing, Charge)>>,
-    firing_bytes: usize,
+    firings: FiringList,
 }
 
 /// What one statement put off.
@@ -59,8 +59,8 @@ impl Deferred {
     pub fn has_events_of(&self, table: Oid) -> bool {
         self.0
             .iter()
-            .flat_map(|it| &it.firings)
-            .any(|it| it.0.table.oid == table)
+            .flat_map(|it| it.firings.kinds())
+            .any(|it| it.table.oid == table)
     }
 
     /// Whether a write to `table` has yet to be checked.
@@ -112,7 +112,7 @@ impl Executor {
             let cx = Context::new(self, session_state, &run, txn);
             let (links, firings) = cx.take_deferred();
             cx.check(links).await?;
-            cx.fire_deferred(firings).await?;
+            Box::pin(cx.fire_deferred(firings)).await?;
         }
         Ok(())
     }
@@ -166,60 +166,57 @@ impl Context<'_> {
             }
         }
         let (links, firings) = self.take_deferred();
-        let (links, firings) = (self.defer(links)?, self.defer_firings(firings, |it| it)?);
+        let (links, firings) = (self.defer(links)?, self.defer_firings(firings).await?);
         self.check(links).await?;
         self.fire_deferred(firings).await
     }
 
-    fn take_deferred(&self) -> (Vec<Link>, Vec<Firing>) {
+    fn take_deferred(&self) -> (Vec<Link>, FiringList) {
         let mut deferred = self.session_state.deferred.borrow_mut();
         let state = deferred.state();
-        (state.bytes, state.firing_bytes) = (0, 0);
+        state.bytes = 0;
         let (lots, firings) = (
             std::mem::take(&mut state.lots),
             std::mem::take(&mut state.firings),
         );
         (
             self.as_now_defined(lots.iter().flat_map(|lot| &lot.links)),
-            firings.iter().map(|it| it.0.clone()).collect(),
+            firings,
         )
     }
 
     /// Keeps those of `firings` that are put off, and returns the others.
-    pub(in crate::execute) fn defer_firings<T>(
+    pub(in crate::execute) async fn defer_firings(
         &self,
-        firings: impl IntoIterator<Item = T>,
-        firing_of: fn(&T) -> &Firing,
-    ) -> Result<Vec<T>, SqlError> {
-        let mut deferred = self.session_state.deferred.borrow_mut();
-        let puts_off = |it: &T| {
-            let it = firing_of(it);
-            it.definition()
-                .deferral
-                .is_some_and(|deferral| deferred.puts_off(it.trigger, deferral))
+        firings: FiringList,
+    ) -> Result<FiringList, SqlError> {
+        let deferred = &self.session_state.deferred;
+        let puts_off = |it: &Firing| {
+            (it.definition().deferral)
+                .is_some_and(|deferral| deferred.borrow().puts_off(it.trigger, deferral))
         };
-        let (later, now): (Vec<_>, Vec<_>) = firings.into_iter().partition(puts_off);
-        for firing in later
-            .iter()
-            .map(|it| firing_of(it).clone())
-            .filter(|_| !base::planted!("forget-a-deferred-trigger"))
-        {
-            let (state, mut charge) = (deferred.state(), self.executor.memory.charge());
-            state.firing_bytes += firing.size_bytes();
-            self.hold(&mut Share::default(), state.firing_bytes)?;
-            charge.set(firing.size_bytes());
-            state.firings.push_back(Rc::new((firing, charge)));
+        if !firings.kinds().any(puts_off) {
+            return Ok(firings);
+        }
+        let (mut firings, mut now) = (firings.into_reader(), FiringList::default());
+        while let Some(placed) = firings.next(self).await? {
+            let pushed = match puts_off(&placed.1) {
+                true if base::planted!("forget-a-deferred-trigger") => continue,
+                true => deferred.borrow_mut().state().firings.push(self, placed),
+                false => now.push(self, placed),
+            };
+            pushed.await?;
         }
         Ok(now)
     }
 
     /// Leaves out those whose triggers have been dropped.
-    async fn fire_deferred(&self, firings: Vec<Firing>) -> Result<(), Failure> {
-        for firing in firings
-            .iter()
-            .filter(|it| self.run.catalog.trigger(it.trigger).is_some())
-        {
-            Box::pin(self.fire(firing)).await?;
+    async fn fire_deferred(&self, firings: FiringList) -> Result<(), Failure> {
+        let mut firings = firings.into_reader();
+        while let Some((_, firing)) = firings.next(self).await? {
+            if self.run.catalog.trigger(firing.trigger).is_some() {
+                Box::pin(self.fire(&firing)).await?;
+            }
         }
         Ok(())
     }

@@ -37,7 +37,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
         Ok(())
     }
 
-    async fn evaluate_listed(&self, exprs: &[Expr]) -> Result<Row, Failure> {
+    pub(super) async fn evaluate_listed(&self, exprs: &[Expr]) -> Result<Row, Failure> {
         if !exprs.iter().all(Expr::is_pure) {
             return Box::pin(self.cx.evaluate_alone(exprs, self.parameters)).await;
         }
@@ -54,7 +54,11 @@ impl<S: RowSink> Writer<'_, '_, S> {
         Ok(())
     }
 
-    async fn insert_given(&mut self, insert: &Insert, mut rows: Vec<Row>) -> Result<(), Failure> {
+    pub(super) async fn insert_given(
+        &mut self,
+        insert: &Insert,
+        mut rows: Vec<Row>,
+    ) -> Result<(), Failure> {
         if let Some(completion) = &insert.completion {
             rows = Box::pin(self.cx.evaluate(completion, &rows, self.parameters)).await?;
         }

@@ -9,6 +9,7 @@
 //! or deleted by then. One that only feeds a join counts as having run before the join's first row.
 
 mod after_statement;
+mod arrivals;
 mod cascade;
 mod change;
 mod deferred;
@@ -21,6 +22,7 @@ mod pace;
 mod references;
 mod row;
 mod row_triggers;
+mod stepped;
 mod superseded;
 mod upsert;
 
@@ -37,8 +39,10 @@ pub use deferred::Deferred;
 pub(super) use late::Field;
 pub use late::LateRows;
 pub use load::Loader;
+pub(super) use stepped::SteppedWrite;
 pub(super) use superseded::Superseded;
 
+use self::arrivals::Arrivals;
 use self::pace::Pace;
 use super::{Context, Parameters, Row, Stream};
 use crate::{CommandTag, Failure, RowSink};
@@ -193,8 +197,7 @@ struct Writer<'a, 'c, S> {
     parameters: &'a Parameters,
     sink: &'a mut S,
     effects: Effects,
-    /// Full batches of them.
-    arrivals: Vec<Batch>,
+    arrivals: Arrivals,
     /// What RETURNING will read, once the changes to these rows have been sent.
     to_return: Vec<Row>,
     pace: Pace,
@@ -216,7 +219,7 @@ impl<'a, 'c, S: RowSink> Writer<'a, 'c, S> {
             parameters,
             sink,
             effects: Effects::default(),
-            arrivals: Vec::new(),
+            arrivals: Arrivals::default(),
             to_return: Vec::new(),
             pace: Pace::default(),
             count: 0,
@@ -319,8 +322,7 @@ impl<'a, 'c, S: RowSink> Writer<'a, 'c, S> {
     async fn flush(&mut self) -> Result<(), Failure> {
         let arrivals = mem::take(&mut self.effects.arrivals);
         if arrivals.inserts() || !arrivals.is_empty() && self.cx.sees_own_writes(self.table()) {
-            self.cx.retain(arrivals.size_bytes())?;
-            self.arrivals.push(arrivals);
+            Box::pin(self.arrivals.push(self.cx, arrivals)).await?;
         } else {
             self.effects.batch.append(arrivals);
         }
@@ -332,10 +334,10 @@ impl<'a, 'c, S: RowSink> Writer<'a, 'c, S> {
         self.effects.batch.append(arrivals);
         loop {
             self.send_effects().await?;
-            match self.arrivals.pop() {
-                Some(arrivals) => self.effects.batch = arrivals,
-                None => return Ok(()),
+            if self.arrivals.is_empty() {
+                return Ok(());
             }
+            self.effects.batch = (Box::pin(self.arrivals.pop(self.cx)).await?).unwrap_or_default();
         }
     }
 

@@ -17,6 +17,7 @@ use planner::{Batch, Home, Method, NewRow, Target};
 use types::{Expr, SqlError, SqlState, Value};
 
 use super::Writer;
+use super::arrivals::Arrivals;
 use super::row_triggers::RowChange;
 use crate::execute::{Context, Row};
 use crate::{Failure, RowSink};
@@ -25,7 +26,9 @@ use crate::{Failure, RowSink};
 pub(super) struct Parked {
     table: Rc<Table>,
     batch: Batch,
-    arrivals: Vec<Batch>,
+    /// The arrivals that do not yet fill a batch.
+    last_arrivals: Batch,
+    arrivals: Arrivals,
 }
 
 impl<'a, S: RowSink> Writer<'a, '_, S> {
@@ -221,27 +224,24 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         {
             cx.send_parked().await?;
         }
-        let arrivals = mem::take(&mut self.effects.arrivals);
-        cx.retain(arrivals.size_bytes())?;
-        let full = {
-            let parked = &mut cx.run.after_statement.borrow_mut().parked;
-            let parked = parked.get_or_insert_with(|| {
-                Box::new(Parked {
-                    table: table.clone(),
-                    batch: Batch::default(),
-                    arrivals: Vec::new(),
-                })
-            });
-            parked.batch.append(mem::take(&mut self.effects.batch));
-            match parked.arrivals.last_mut().filter(|it| !it.is_full(rows)) {
-                Some(last) => last.append(arrivals),
-                None => parked.arrivals.push(arrivals),
-            }
-            parked
-                .batch
-                .is_full(rows)
-                .then(|| mem::take(&mut parked.batch))
-        };
+        // Nothing else of the statement runs meanwhile, since it goes row by row.
+        let parked = cx.run.after_statement.borrow_mut().parked.take();
+        let mut parked = parked.unwrap_or_else(|| {
+            Box::new(Parked {
+                table: table.clone(),
+                batch: Batch::default(),
+                last_arrivals: Batch::default(),
+                arrivals: Arrivals::default(),
+            })
+        });
+        parked.batch.append(mem::take(&mut self.effects.batch));
+        (parked.last_arrivals).append(mem::take(&mut self.effects.arrivals));
+        if parked.last_arrivals.is_full(rows) {
+            let full = mem::take(&mut parked.last_arrivals);
+            parked.arrivals.push(cx, full).await?;
+        }
+        let full = (parked.batch.is_full(rows)).then(|| mem::take(&mut parked.batch));
+        cx.run.after_statement.borrow_mut().parked = Some(parked);
         if let Some(batch) = full {
             cx.send(table, batch).await?;
         }
@@ -257,10 +257,12 @@ impl Context<'_> {
         let Parked {
             table,
             mut batch,
+            last_arrivals,
             mut arrivals,
         } = *parked;
-        batch.append(arrivals.pop().unwrap_or_default());
-        for batch in [batch].into_iter().chain(arrivals) {
+        batch.append(last_arrivals);
+        Box::pin(self.send(&table, batch)).await?;
+        while let Some(batch) = Box::pin(arrivals.pop(self)).await? {
             Box::pin(self.send(&table, batch)).await?;
         }
         Ok(())

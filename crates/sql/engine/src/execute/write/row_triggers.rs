@@ -145,8 +145,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
             false => [Value::Null, Value::Null],
         };
         if has_transition {
-            cx.retain(rows.iter().map(Value::size_bytes).sum())?;
-            cx.open_event(table.oid, event).add(&rows);
+            cx.open_event(table.oid, event).add(cx, &rows).await?;
         }
         for trigger in triggers {
             if trigger.name.as_str() > ACTION_TRIGGER_NAME {

@@ -1,7 +1,7 @@
 //! The rows that a statement has updated or deleted so far, which its locking clauses pass over.
 //!
 //! PostgreSQL runs a write in WITH only as far as its rows are read. Here it runs to its end at once,
-//! so each of its rows counts as superseded only from when that row is read.
+//! unless routines run between its rows. So each of its rows counts as superseded only from when that row is read.
 
 use std::collections::VecDeque;
 

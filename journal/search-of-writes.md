@@ -18,3 +18,18 @@ It found [J1](bugs/j1-records-forget-scales-and-domains.md) again within 36 seed
 
 Four of its reports were its own faults. A `MERGE` depended on the order of its join. A trigger returned a `record` that PostgreSQL refuses and that is converted here.
 A BEFORE trigger logged a generated column, which has no defined value there. And PostgreSQL cannot add a column to a partitioned table and `SET NOT NULL` on it in one statement.
+
+## Functions in `RETURNING` and `WITH`
+
+A tester found a corrupt index there that the search had missed, so it now calls functions that read and write the table in both places. They are chosen to give the same answers in any order of the rows.
+The first that wrote was not, where two rows shared a key. Without that bug's fix, the search shows it in about one seed of five.
+It also found [a write that passed over a row](bugs/gx-write-passes-over-its-transactions-row.md), and a longer run found [a key's name](bugs/jx-key-name-below-an-attached-table.md).
+
+Three differences that the tester saw are no bugs:
+
+- An upsert inserted a unique value that a later one of its rows vacated. The manual lists that.
+- A `MERGE` gave a row a parent that its own cascade deleted. PostgreSQL refuses or accepts that by the order of its join.
+- A prepared statement's enum literal follows the label's name after a rename. PostgreSQL keeps the value only while its plan lasts: the same `EXECUTE` gave row 1, and after an `ANALYZE` row 2.
+
+Two false reports remain, each seen once in several hundred seeds. PostgreSQL may refuse a `TRUNCATE` for a deferred check of a key that had not changed (`55006`).
+And if a BEFORE STATEMENT trigger fails a `COPY` there, the driver closes its connection, which ends the run.

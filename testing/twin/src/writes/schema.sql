@@ -8,6 +8,11 @@ CREATE FUNCTION poke(target int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
     RETURN 1;
 END $$;
 CREATE FUNCTION census() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM t); END $$;
+CREATE FUNCTION holders(wanted text) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM t WHERE code = wanted); END $$;
+CREATE FUNCTION recode(i bigint, n bigint) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+    UPDATE t SET code = upper(code), amount = amount + 1 WHERE id = i AND k = n AND code <> upper(code);
+    RETURN FOUND;
+END $$;
 CREATE FUNCTION third(whole anyelement) RETURNS anyelement IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN whole / 3 - 1; END $$;
 
 CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN

@@ -13,6 +13,15 @@ const CONFLICTS: &[&str] = &[
     "ON CONFLICT (id, k) DO UPDATE SET {amount = r.amount + excluded.price / 7|code = excluded.code|price = poke({0|r.id})|owner = excluded.owner|k = {6}} {||WHERE r.amount > 40}",
 ];
 
+/// `#` stands for an insert of listed rows.
+const INSERTS: &[&str] = &[
+    "#",
+    "# RETURNING *",
+    "# RETURNING id, k, {census()|holders(code)|poke({0|id})|recode(id, k)}",
+    "WITH w AS (# RETURNING id, k, code, {0|census()|recode(id, k)}) SELECT *, {0|census()|holders(code)|poke({0|id})|recode(id, k)} FROM w {||LIMIT 1}",
+    "WITH w AS (# RETURNING *) INSERT INTO log SELECT concat_ws(' ', id, k, {census()|holders(code)|recode(id, k)}) FROM w",
+];
+
 const ASSIGNMENTS: &[&str] = &[
     "amount = {amount - 10.005|amount / 3|third(amount) * 3|NULL}",
     "price = {price + 0.125|DEFAULT|poke(0)|(SELECT count(*) FROM t WHERE t.k = r.k)}",
@@ -29,6 +38,12 @@ const CHANGES: &[&str] = &[
     "DELETE FROM @ WHERE {id = {10}|id = {10} AND k = {6}|amount < {30}} {|RETURNING id, k, code}",
     "WITH gone AS (DELETE FROM @ WHERE id = {10} RETURNING *) INSERT INTO t (id, k, amount) SELECT id + 1, k, amount FROM gone",
     "INSERT INTO @ (id, k, amount) SELECT id + {1|2|10}, k, amount / 3 FROM t WHERE k = {6} AND id < 10 {|ON CONFLICT DO NOTHING}",
+    // What these functions give, taken together, is the same in any order of the rows.
+    "UPDATE @ r SET = WHERE {id = {10} AND k = {6}|id IN ({10}, {10})|k = {6}} RETURNING id, k, recode(id, k)",
+    "UPDATE @ SET code = 'n' WHERE code <> 'n' AND {id = {10}|k = {6}} RETURNING holders('n')",
+    "DELETE FROM @ WHERE {id = {10}|k = {6}} RETURNING {census()|recode(id, k)}",
+    "WITH w AS (UPDATE @ SET price = price + 1 WHERE {id = {10}|k = {6}} RETURNING id, k, {0|recode(id, k)}) SELECT *, recode(id, k) FROM w",
+    "WITH w AS (DELETE FROM @ WHERE {id = {10}|k = {6}} RETURNING {0|census()} AS n) {|INSERT INTO log} SELECT concat(n, ' ', census()) FROM w",
     "DELETE FROM owners WHERE id {= {6}|IN ({6}, {6})}",
     "UPDATE owners SET id = {8} WHERE id = {6}",
     "INSERT INTO owners SELECT generate_series(0, 5) ON CONFLICT DO NOTHING",
@@ -68,11 +83,9 @@ impl Dice {
             }
             4..16 => {
                 let rows = Vec::from_iter((0..count).map(|_| self.fill(&[ROW]))).join(", ");
-                let (conflict, returning) = (self.fill(CONFLICTS), self.pick(&["", "RETURNING *"]));
-                (
-                    format!("INSERT INTO @ AS r {LISTED} VALUES {rows} {conflict} {returning}"),
-                    Kind::Write,
-                )
+                let conflict = self.fill(CONFLICTS);
+                let insert = format!("INSERT INTO @ AS r {LISTED} VALUES {rows} {conflict}");
+                (self.fill(INSERTS).replace('#', &insert), Kind::Write)
             }
             16..18 => {
                 layout = Some(Layout::Plain);

@@ -299,14 +299,20 @@ async fn lock_keys(
     drop(txn);
     let mut written = written.map_err(|error| cx.failure_in(table, error))?;
     cx.note_explicit_lock();
-    let is_passed_over =
-        |key| cx.has_superseded(key) || !is_for_write && cx.routine_has_changed(key);
+    // A join may bring a write to a row again. Its new values must not be worked out from the changed
+    // row, and need not be worked out at all unless a routine could tell.
+    let is_met_again = |key: &Key| is_for_write && cx.has_touched(key);
+    let is_passed_over = |key| {
+        cx.has_superseded(key)
+            || !is_for_write && cx.routine_has_changed(key)
+            || !cx.run.plan_context.reentry.happens && is_met_again(key)
+    };
     for (_, answer) in (keys.iter().zip(&mut written)).filter(|it| is_passed_over(it.0)) {
         *answer = Written::Skipped;
     }
     let is_overwritten = |(key, it): &(&Key, &mut Written)| {
         **it != Written::Skipped
-            && (cx.has_overwritten(key) || cx.routine_has_changed(key))
+            && (cx.has_overwritten(key) || cx.routine_has_changed(key) || is_met_again(key))
             && !base::planted!("lock-own-changes")
     };
     let (own_keys, own_answers): (Vec<_>, Vec<_>) = (keys.iter().zip(&mut written))

@@ -172,7 +172,7 @@ impl Context<'_> {
             .insert(key.clone()))
     }
 
-    pub(super) fn has_touched(&self, key: &Key) -> bool {
+    pub(in crate::execute) fn has_touched(&self, key: &Key) -> bool {
         self.run.after_statement.borrow().touched.contains(key)
     }
 

@@ -23,10 +23,10 @@ With rows of 47 bytes, the store's one flushing thread came next: 2.9 s of proce
 A snapshot's rows come in order, so each group now gets files of its own, written on four threads, which RocksDB puts straight at its bottom level. That thread's time fell to 0.9 s.
 
 That alone did not stop the compactions. The tombstone that cleared an empty group overlaps all that follows, and so does a small file at the bottom that spans two groups. Neither is written now.
-RocksDB's background threads still took 3.6 s for 580 MB. It probably rewrites each new bottom file once, but that was not checked.
+RocksDB's background threads still took 3.6 s for 580 MB. It rewrote each new bottom file once, as is told below.
 A group that had old rows still goes through level 0 until its tombstone is compacted.
 
-## Ten gigabytes: a miss
+## Ten gigabytes: the first run
 
 One run of `bench/refill --gigabytes 10.2 --row-bytes 250 --seconds 10`, beside 20,000 transfers a second. All seven nodes shared 32 cores and one disk, on a noisy host.
 
@@ -36,8 +36,37 @@ One run of `bench/refill --gigabytes 10.2 --row-bytes 250 --seconds 10`, beside 
 | transfers before the wipe | p50 15 ms, p99 408 ms | |
 | transfers meanwhile | p50 49 ms, **p99 9.1 s** | p99 50 ms |
 
-No transfer failed, every audit was exact, and the node peaked at 769 MiB. One poll of `status` said "unavailable". The cause of the stall was not found, and the old rate was not run beside it.
-The throttle sees syncs and round trips, but not a store's backlog. Until this is understood, `--copy-rate 32MiB` gives the old pace.
+No transfer failed, every audit was exact, and the node peaked at 769 MiB. One poll of `status` said "unavailable".
+
+## What held the transfers up
+
+The load has 512 connections, so it queues without bound once a transfer takes over 26 ms. A p99 of 9 s therefore needs no stall of 9 s. Five things were found, and changed:
+
+| name | cause | change |
+|---|---|---|
+| read | After a snapshot, the leader read a minute of old log on its serving thread, 4 MiB at a time. Each entry costs a read of its whole batch. | Another thread reads it, two appends at a time. |
+| lead | The node got leads back while other snapshots kept its thread busy and its store behind. | It declines them until the last has arrived. |
+| bottom | RocksDB rewrote every file that was put at its bottom level, to zero a sequence number. | That is put off by a year. |
+| step | Four threads wrote 256 MiB at once, whatever the mean rate, and the log's sync queued behind it. | Each syncs after 2 MiB. |
+| band | The throttle sped up until a sync took 20 ms, and a transfer waits for several. | It also yields an eighth after one of 10 ms. |
+
+One cluster of 10.2 GB was refilled four times in this order, as above but on a quiet host. Switches turned the changes off.
+
+| changes | seconds | MB/s | p99 before, ms | p50, p99, p99.9 meanwhile | GB that the machine wrote |
+|---|---|---|---|---|---|
+| none | 55 | 185 | 25 | 9, **594**, 684 | 37 |
+| all five | 34 | 300 | 10 | 8, **33**, 43 | 19 |
+| all but read and lead | 42 | 240 | 12 | 8, 57, 110 | 21 |
+| all but step and band | 34 | 300 | 10 | 8, 48, 67 | 15 |
+
+Each is one run, and the pairs were not parted. The first came straight after the load, when the senders were still compacting, so it overstates the gain. **The 9.1 s did not recur**, even with no change.
+In that run the worst seconds had syncs of up to 290 ms. The receiver's compactions took 35 s of processor there, and were seen running a tenth as often in the others.
+Alone, beside one writer of 512 MiB on a busy machine, a sync's p99 was 24 ms, and 15 ms with steps.
+
+**Wrong guesses.** No serving thread was among those most often seen waiting for the disk. Deleting the old folder took under 3 s, and delayed no sync by over 23 ms. The ceiling of 400 MiB a second was not to blame.
+
+**What limits it now.** The receiver's first thread, which takes in every page and its share of the transfers, was busy for about three quarters of the time.
+`status` still said "unavailable" in two polls, though no transfer's p99.9 passed 0.7 s. That was not traced.
 
 ## Not built
 

@@ -71,6 +71,8 @@ pub struct Context {
     /// For how long the store has had no room, if it has none in this turn.
     pub congested_ticks: Cell<Option<u32>>,
     pub group_count: Cell<usize>,
+    /// How many ticks this thread has run. It wraps round.
+    pub ticks: Cell<u32>,
     pub turn_ended: Signal,
     pub stalls: crate::group::Stalls,
 }

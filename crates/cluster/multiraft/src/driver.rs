@@ -134,6 +134,7 @@ impl Driver {
             self.deliver(mail, groups);
         }
         if events.ticked {
+            self.context.ticks.update(|it| it.wrapping_add(1));
             self.context.stalls.tick(self.context.host.now());
             for (&id, group) in groups.iter_mut() {
                 group.tick();

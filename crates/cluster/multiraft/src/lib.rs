@@ -40,6 +40,7 @@ mod log;
 mod message;
 mod peer;
 mod permits;
+mod read_back;
 mod register;
 mod replicas;
 mod spec;

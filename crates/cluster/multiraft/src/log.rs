@@ -18,6 +18,7 @@ use crate::GroupSpec;
 use crate::configuration::Configuration;
 use crate::context::Context;
 use crate::message::{MAX_COUNT, Position};
+use crate::read_back::ReadBack;
 
 /// What an entry counts for beyond its data, in every bound.
 pub const ENTRY_OVERHEAD_BYTES: usize = 64;
@@ -51,6 +52,7 @@ pub struct GroupLog {
     totals: VecDeque<usize>,
     /// The newest entries.
     cache: VecDeque<Entry>,
+    read_back: ReadBack,
     unwritten: Vec<LogChange>,
     /// How the record must be written, if it has changed.
     record_change: Option<Durability>,
@@ -96,6 +98,7 @@ impl GroupLog {
             landmarks,
             totals: counts.map(|count| count * ENTRY_OVERHEAD_BYTES).collect(),
             cache: VecDeque::new(),
+            read_back: ReadBack::default(),
             unwritten: Vec::new(),
             // What the last boot wrote may have outlived it without being synced.
             record_change: Some(Durability::Synced),
@@ -163,12 +166,16 @@ impl GroupLog {
             return self.context.host.or_halt(entries);
         }
         let places = (indexes.start - cached_from) as usize..(indexes.end - cached_from) as usize;
-        let mut bytes = 0;
-        let fitting = self.cache.range(places).take_while(|entry| {
-            bytes += size(entry);
-            bytes <= max_bytes || entry.index == indexes.start
-        });
-        fitting.cloned().collect()
+        fitting(self.cache.range(places), max_bytes)
+    }
+
+    /// Whether entries that `raft` had asked for in vain have been read since the last call.
+    pub fn has_read_back(&self) -> bool {
+        self.read_back.take_news()
+    }
+
+    pub fn tick(&self) {
+        self.read_back.tick();
     }
 
     pub fn raise_term(&mut self, term: Term) {
@@ -233,6 +240,7 @@ impl GroupLog {
         self.configurations.retain(|(at, _)| *at > index);
         self.configurations.insert(0, (index, configuration));
         self.cache.retain(|entry| entry.index > index);
+        self.read_back.cut_through(index);
         self.unwritten.push(LogChange::CutBefore(index + 1));
         self.record_change = self.record_change.max(Some(Durability::Buffered));
     }
@@ -243,6 +251,7 @@ impl GroupLog {
         self.configurations = vec![(base.index, configuration)];
         self.totals = VecDeque::from([0]);
         self.cache.clear();
+        self.read_back = ReadBack::default();
         self.unwritten.push(LogChange::Clear);
         self.term = self.term.max(base.term);
         self.record_change = Some(Durability::Synced);
@@ -284,6 +293,7 @@ impl GroupLog {
         base::rare!("replica: a new leader overwrote uncommitted entries");
         let cached = index.saturating_sub(self.cached_from());
         self.cache.truncate(cached as usize);
+        self.read_back = ReadBack::default();
         self.totals.truncate((index - self.base().index) as usize);
         self.landmarks.retain(|landmark| landmark.index < index);
         self.configurations.retain(|(at, _)| *at < index);
@@ -297,6 +307,17 @@ impl GroupLog {
 
 pub fn size(entry: &Entry) -> usize {
     entry.data.len() + ENTRY_OVERHEAD_BYTES
+}
+
+/// The first of `entries`, and then no more than fit in `max_bytes`.
+pub fn fitting<'a>(entries: impl Iterator<Item = &'a Entry>, max_bytes: usize) -> Vec<Entry> {
+    let mut bytes = 0;
+    let fitting = entries.take_while(|entry| {
+        let is_first = bytes == 0;
+        bytes += size(entry);
+        is_first || bytes <= max_bytes
+    });
+    fitting.cloned().collect()
 }
 
 pub fn to_raft(entry: Entry) -> eraftpb::Entry {
@@ -333,10 +354,17 @@ impl raft::Storage for GroupLog {
         low: u64,
         high: u64,
         max_size: impl Into<Option<u64>>,
-        _: GetEntriesContext,
+        purpose: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
         let max_bytes = max_size.into().map_or(usize::MAX, |bytes| bytes as usize);
-        let entries = self.read(low..high, max_bytes);
+        let uncached = low..high.min(self.cached_from());
+        let entries = match purpose.can_async() && !uncached.is_empty() {
+            true => (self
+                .read_back
+                .get(&self.context, self.group, uncached, max_bytes))
+            .ok_or(StorageError::LogTemporarilyUnavailable)?,
+            false => self.read(low..high, max_bytes),
+        };
         Ok(entries.into_iter().map(to_raft).collect())
     }
 

@@ -13,6 +13,9 @@ use crate::Member;
 use crate::context::Context;
 use crate::message::{Nonce, Report, Ticket};
 
+/// A thread makes sure this often that the other voters' nodes still answer.
+const WATCH_TICKS: u32 = 10;
+
 pub struct Peer {
     pub address: Address,
     /// It takes no detour: a group needs only a majority, and a member that is cut off should not lead.
@@ -31,6 +34,8 @@ pub struct Peer {
     /// It was given too soon to show that this replica may go on.
     pub is_report_early: bool,
     pub quiet_ticks: u32,
+    /// For how long its node has answered nothing, if it is a voter. No change of leader resets this.
+    unreached_ticks: u32,
     /// For how long `question` has gone unanswered.
     pub unanswered_ticks: u32,
 }
@@ -48,6 +53,7 @@ impl Peer {
             reporter: None,
             is_report_early: false,
             quiet_ticks: 0,
+            unreached_ticks: 0,
             unanswered_ticks: 0,
         }
     }
@@ -62,6 +68,30 @@ impl Peer {
             self.lose_ticket(host);
         }
         is_new
+    }
+
+    /// Followers send each other nothing, yet any may come to lead, and must then know whom to demote.
+    pub fn tick(&mut self, context: &Context, is_voter: bool) {
+        self.quiet_ticks = self.quiet_ticks.saturating_add(1);
+        if is_voter && context.ticks.get().is_multiple_of(WATCH_TICKS) {
+            self.link.keep_in_touch();
+        }
+        self.unreached_ticks = match is_voter && (self.link.is_down() || self.link.is_unanswered())
+        {
+            true => self.unreached_ticks.saturating_add(1),
+            false => 0,
+        };
+        if self.unreached_ticks >= WATCH_TICKS {
+            self.seek_detour(context);
+        }
+    }
+
+    /// For how long its node may have been gone. That can have begun just after it was last watched.
+    pub fn absent_ticks(&self) -> u32 {
+        match self.unreached_ticks {
+            ticks @ ..WATCH_TICKS => ticks,
+            ticks => ticks.saturating_add(WATCH_TICKS),
+        }
     }
 
     /// Has other nodes try the peer, if it does not answer this one.

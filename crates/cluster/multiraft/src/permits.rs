@@ -36,6 +36,10 @@ impl Permits {
         self.issue(&mut lock(&self.0), peer)
     }
 
+    pub fn are_any_taken(&self) -> bool {
+        !lock(&self.0).is_empty()
+    }
+
     fn issue(&self, taken: &mut Vec<NodeId>, peer: NodeId) -> Permit {
         taken.push(peer);
         let permits = self.clone();

@@ -77,6 +77,7 @@ impl Replicas {
             congested_ticks: None.into(),
             group_count: 0.into(),
             turn_ended: Signal::default(),
+            ticks: Default::default(),
             stalls: Default::default(),
         });
         let agenda = context.agenda.clone();

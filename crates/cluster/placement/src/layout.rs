@@ -111,6 +111,22 @@ pub(crate) fn least_crowding(nodes: &[&NodeInfo], copies: usize) -> Crowding {
     }
 }
 
+/// Whether one place would have to hold most of a shard's copies, or more of them, if `node` left the `others`.
+pub fn crowds_by_leaving(
+    node: &NodeInfo,
+    others: &[&NodeInfo],
+    copies: usize,
+    place_of: fn(&NodeInfo) -> Option<&str>,
+) -> bool {
+    // How many copies can be placed so that no place has a majority.
+    let room = |nodes: &[&NodeInfo]| -> usize {
+        let mut sizes = BTreeMap::<_, usize>::new();
+        (nodes.iter()).for_each(|it| *sizes.entry(place_of(it)).or_default() += 1);
+        sizes.into_values().map(|it| it.min(copies / 2)).sum()
+    };
+    room(others) < room(&[others, &[node]].concat()).min(copies)
+}
+
 /// How many pairs of `copies` must share a place, given the place of each node.
 fn fewest_pairs(places: impl Iterator<Item = impl Ord>, copies: usize) -> usize {
     let mut sizes = BTreeMap::<_, usize>::new();

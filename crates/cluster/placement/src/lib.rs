@@ -47,7 +47,7 @@ pub use diagnosis::{Finding, Health, Prognosis, offer_old_copies};
 pub use feed::Feed;
 pub use holdings::{Holdings, Inventory};
 pub use incarnation::{Bulletin, Gap, Incarnation};
-pub use layout::{MAX_COPIES, MAX_SHARDS, REPLICAS};
+pub use layout::{MAX_COPIES, MAX_SHARDS, REPLICAS, crowds_by_leaving};
 pub use map::{
     ClusterMap, NodeInfo, OracleMembership, Profile, Role, ShardInfo, Split, Stage, Standing,
 };

@@ -101,11 +101,36 @@ impl Reconciler {
         let overdue = self.silences.iter();
         let overdue = overdue.filter(|(_, silence)| **silence >= self.settings.replace_after);
         let stand = |node, from, to| Change::Stand { node, from, to };
-        let lost = overdue.map(|(&node, _)| stand(node, Standing::Active, Standing::Lost));
+        let overdue = Vec::from_iter(overdue.map(|(&node, _)| node));
+        let needed = standing(Standing::Draining)
+            .filter(|it| is_up(it) && loses_its_heir(map, *it, &overdue));
+        // These come first in the log, so that no leader plans by a map that has only the losses.
+        let kept = needed.map(|node| stand(node, Standing::Draining, Standing::Active));
+        let lost = (overdue.iter()).map(|&node| stand(node, Standing::Active, Standing::Lost));
         let found = standing(Standing::Lost).filter(is_up);
         let found = found.map(|node| stand(node, Standing::Lost, Standing::Active));
-        lost.chain(found).collect()
+        kept.chain(lost).chain(found).collect()
     }
+}
+
+/// Whether the drain of `node` will crowd a machine or a zone only because the `lost` are given up.
+/// Its operator has not agreed to that.
+fn loses_its_heir(map: &ClusterMap, node: NodeId, lost: &[NodeId]) -> bool {
+    if lost.is_empty() || !map.groups().any(|it| it.is_held_by(node)) {
+        return false;
+    }
+    let before =
+        Vec::from_iter((map.nodes_of(Role::Data)).filter(|it| it.standing == Standing::Active));
+    let after = Vec::from_iter(before.iter().copied().filter(|it| !lost.contains(&it.id)));
+    let comes_to_crowd = |place_of: fn(&NodeInfo) -> Option<&str>| {
+        let crowds =
+            |others| crate::crowds_by_leaving(map.node(node), others, map.copies(), place_of);
+        crowds(&after) && !crowds(&before)
+    };
+    (comes_to_crowd(|it| Some(it.machine())) || comes_to_crowd(|it| it.zone.as_deref()))
+        // With too few nodes, a drain waits for another.
+        && after.len() >= map.copies()
+        && !base::planted!("drain-with-no-heir")
 }
 
 /// Removes `node`, if it is evicted and others have taken its places.

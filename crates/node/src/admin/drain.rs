@@ -21,6 +21,7 @@ const PAUSE: Duration = Duration::from_millis(250);
 pub struct Drain {
     admin: Admin,
     node: NodeInfo,
+    spread: Spread,
 }
 
 /// What a node has yet to give up.
@@ -58,7 +59,11 @@ impl Admin {
             }
         }
         let admin = self.clone();
-        Ok(Drain { admin, node })
+        Ok(Drain {
+            admin,
+            node,
+            spread,
+        })
     }
 
     /// Lets a node that is being drained, or has been, take its share again.
@@ -88,7 +93,13 @@ impl Admin {
             }
             // The map removes an oracle as soon as it holds nothing.
             let admin = self.clone();
-            return Drain { admin, node }.finish(show).await;
+            return Drain {
+                admin,
+                node,
+                spread,
+            }
+            .finish(show)
+            .await;
         } else if node.role == Role::Data
             && (node.standing != Standing::Lost || count_held(&map, node.id) > 0)
         {
@@ -147,6 +158,7 @@ impl Admin {
 impl Drain {
     /// Waits, for as long as it takes, until the node holds nothing.
     pub async fn finish(&self, mut show: impl FnMut(&Progress)) -> Result<(), Objection> {
+        let mut lost_before = usize::MAX;
         loop {
             let began = self.admin.host.now();
             if let Ok(survey) = self.admin.survey().await
@@ -155,11 +167,19 @@ impl Drain {
             {
                 // A survey that misses the map's leader may bring a version from before the drain.
                 let is_fresh = || survey.status().map.leader.is_some();
+                let lost = map
+                    .members()
+                    .filter(|it| it.standing == Standing::Lost)
+                    .count();
                 if matches!(node.standing, Standing::Draining | Standing::Removed) {
+                    lost_before = lost;
                     match progress(&survey, map, node) {
                         Progress { replicas: 0, .. } => return Ok(()),
                         progress => show(&progress),
                     }
+                } else if self.spread == Spread::Forgo && lost > lost_before && is_fresh() {
+                    // The map calls off a drain that has lost its heir, not knowing that it was forced.
+                    self.admin.stand(&survey, node, Standing::Draining).await?;
                 } else if is_fresh() {
                     return Err(Objection::CalledOff(node.name.clone()));
                 }

@@ -3,7 +3,7 @@
 //! These checks spare an operator a drain that could never end. Safety does not rest on them: the
 //! map itself keeps a data node active for each copy, and removes none that holds anything.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use base::{Address, ShardId};
 use placement::{ClusterMap, NodeInfo, REPLICAS, Role, Standing, Survey, Unavailable};
@@ -117,7 +117,10 @@ pub enum Objection {
     Evicted(String),
     #[error("{0} is not being drained")]
     NotDraining(String),
-    #[error("someone has called off the drain of {0}")]
+    #[error(
+        "the drain of {0} was called off, by an operator or because a node that it needed is lost\n\
+         hint: see `ledgerline node list`, and run this again"
+    )]
     CalledOff(String),
     #[error("the cluster changed meanwhile, and {0} was left as it is\nhint: try again")]
     Overtaken(String),
@@ -191,15 +194,7 @@ pub(super) fn check_drain(
 fn check_spread(node: &NodeInfo, others: &[&NodeInfo], copies: usize) -> Result<(), Objection> {
     let check = |[one, many]: [&'static str; 2], place_of: fn(&NodeInfo) -> Option<&str>| {
         let places: BTreeSet<_> = others.iter().map(|other| place_of(other)).collect();
-        // How many copies can be placed so that no place has a majority.
-        let room = |nodes: &[&NodeInfo]| -> usize {
-            let mut sizes = BTreeMap::<_, usize>::new();
-            nodes
-                .iter()
-                .for_each(|it| *sizes.entry(place_of(it)).or_default() += 1);
-            sizes.into_values().map(|it| it.min(copies / 2)).sum()
-        };
-        if room(others) >= room(&[others, &[node]].concat()).min(copies) {
+        if !placement::crowds_by_leaving(node, others, copies, place_of) {
             return Ok(());
         }
         let (name, left) = (node.name.clone(), places.len());

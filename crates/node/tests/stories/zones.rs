@@ -232,3 +232,40 @@ fn a_drain_is_refused_while_the_only_heir_in_its_zone_is_down() {
         );
     });
 }
+
+#[test]
+fn a_drain_that_loses_its_only_heir_goes_on_only_by_force() {
+    tell_catching(&["drain-with-no-heir"], async |cluster| {
+        let spread = [Spread::Keep, Spread::Forgo][cluster.sim.seed() as usize % 2];
+        found_with_two_heirs(cluster).await;
+        let drain = cluster.admin().drain("data-2", spread).await.unwrap();
+        cluster.crash(&["data-4"]);
+        let outcome = cluster
+            .sim
+            .host()
+            .timeout(6 * A_WHILE, drain.finish(|_| {}))
+            .await;
+        if spread == Spread::Forgo {
+            return assert_eq!(outcome.unwrap(), Ok(()));
+        }
+        assert_eq!(outcome.unwrap(), Err(Objection::CalledOff("data-2".into())));
+        cluster.sim.sleep(A_WHILE).await;
+        cluster.crash(&["data-3", "data-5"]);
+        add_to_every_row(cluster).await;
+    });
+}
+
+#[test]
+fn a_node_is_drained_while_another_zone_is_down() {
+    tell(async |cluster| {
+        found_with_two_heirs(cluster).await;
+        cluster.crash(&["data-1"]);
+        cluster.sim.sleep(A_WHILE / 2).await;
+        let drain = cluster.admin().drain("data-2", Spread::Keep).await.unwrap();
+        let host = cluster.sim.host();
+        let drained = host.timeout(A_WHILE, drain.finish(|_| {}));
+        drained.await.expect("the drain waits").unwrap();
+        cluster.crash(&["data-2"]);
+        add_to_every_row(cluster).await;
+    });
+}

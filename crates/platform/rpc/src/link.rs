@@ -74,6 +74,11 @@ impl Link {
         drop(self.call(&Probe, Duration::ZERO));
     }
 
+    /// Like a [probe](Self::probe), but free unless the peer has been quiet for half a second.
+    pub fn keep_in_touch(&self) {
+        self.wire.keep_in_touch();
+    }
+
     /// Whether the node's server answers an empty request within `timeout`.
     pub async fn answers(&self, timeout: Duration) -> bool {
         self.call(&crate::relay::Probe, timeout).await.is_ok()

@@ -225,6 +225,13 @@ impl Wire {
         self.0.idle_retries.set(0);
     }
 
+    pub fn keep_in_touch(&self) {
+        self.keep_trying();
+        if self.0.is_at_rest() || self.0.connection.get() == Phase::Failed && !self.is_down() {
+            let _lost = self.0.push(Label::Ping, &());
+        }
+    }
+
     /// Sends a message, or loses it.
     pub fn send(&self, method: Method, body: &impl Body) {
         self.keep_trying();

@@ -161,7 +161,7 @@ impl Group {
             Condition::Leaving
         } else if !self.recovery.is_over() || !self.pace.is_keeping_up {
             Condition::Behind
-        } else if self.context.commons.is_sick() {
+        } else if self.context.commons.is_sick() || self.is_beside_a_refill() {
             Condition::Sick
         } else {
             Condition::Fit

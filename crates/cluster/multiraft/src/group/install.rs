@@ -141,6 +141,11 @@ impl Group {
         lacks_room
     }
 
+    /// Whether this voter had better not lead yet, because its node is taking in other groups' snapshots.
+    pub(super) fn is_beside_a_refill(&self) -> bool {
+        self.is_voter() && self.context.commons.receiving.are_any_taken()
+    }
+
     fn hold_permit(&mut self, label: &Label) -> bool {
         let (installer, permits) = (&mut self.installer, &self.context.commons.receiving);
         installer.silent_ticks = 0;

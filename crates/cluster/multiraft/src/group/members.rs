@@ -105,7 +105,7 @@ impl Group {
     pub(super) fn tick_members(&mut self) {
         let (configuration, needs_reports) = (&self.configuration, !self.recovery.is_over());
         self.peers.retain(|&node, peer| {
-            peer.quiet_ticks = peer.quiet_ticks.saturating_add(1);
+            peer.tick(&self.context, configuration.is_voter(node));
             needs_reports || peer.quiet_ticks < STRANGER_TICKS || configuration.has_member(node)
         });
         self.advance_configuration();
@@ -202,7 +202,12 @@ impl Group {
         // A voter that is still asking is silent, but a learner is not.
         let is_voter = self.configuration.is_voter(node);
         let takes_part = is_voter || follower.condition == Some(Condition::Fit);
-        let quiet_ticks = follower.silent_ticks.min(self.peers[&node].quiet_ticks);
+        let peer = &self.peers[&node];
+        let silent_ticks = match base::planted!("time-a-silence-by-each-leader") {
+            true => follower.silent_ticks,
+            false => follower.silent_ticks.max(peer.absent_ticks()),
+        };
+        let quiet_ticks = silent_ticks.min(peer.quiet_ticks);
         Health {
             has_copy: takes_entries && follower.chase.is_keeping_up()
                 || base::planted!("swap-for-a-learner-with-no-copy"),
@@ -210,7 +215,7 @@ impl Group {
             can_vote: takes_entries && takes_part,
             is_behind: is_voter && !self.has_synced_configuration(node),
             is_absent: TICK * quiet_ticks >= self.context.settings.demote_after
-                && !self.peers[&node].is_reached_by_others(&self.context)
+                && !peer.is_reached_by_others(&self.context)
                 && !base::planted!("never-demote"),
             site,
         }

@@ -191,6 +191,7 @@ impl Group {
         self.tick_pace();
         self.tick_syncs();
         self.installer.tick();
+        self.log().tick();
         if self.leader_state.is_some() {
             if self.id == GroupId::ORACLE {
                 self.context.commons.has_led_oracle.raise();
@@ -210,6 +211,7 @@ impl Group {
     pub fn end_turn(&mut self) {
         self.check_caught_up();
         self.report_applied();
+        self.send_what_was_read_back();
         self.offer_handover();
         if self.has_entries_to_apply() || self.has_proposals_to_log() {
             self.context.agenda.add(self.id);

@@ -100,6 +100,13 @@ impl Group {
         self.follow_raft();
     }
 
+    pub(super) fn send_what_was_read_back(&mut self) {
+        if self.log().has_read_back() && self.leader_state.is_some() {
+            self.raft.bcast_append();
+            self.follow_raft();
+        }
+    }
+
     pub(super) fn tick_syncs(&mut self) {
         if self.raft.raft_log.committed > self.raft.raft_log.persisted {
             self.syncs.overtaken_ticks = self.syncs.overtaken_ticks.saturating_add(1);

@@ -311,7 +311,7 @@ impl Cluster {
         self.commit_among(&NODES, count).await;
     }
 
-    async fn commit_in(&self, place: usize, nodes: &[usize]) {
+    pub async fn commit_in(&self, place: usize, nodes: &[usize]) {
         loop {
             let leader = || nodes.iter().find_map(|&node| self.leadership(node, place));
             if self.propose(&self.sim.wait_for(leader).await).await.is_ok() {

@@ -344,3 +344,31 @@ fn a_short_absence_costs_no_vote() {
         cluster.commit(5).await;
     });
 }
+
+#[test]
+pub fn a_dead_voter_is_demoted_in_six_seconds_whenever_the_lead_changes_hands() {
+    for (tenths, has_power) in (5..=55).step_by(5).flat_map(|it| [(it, false), (it, true)]) {
+        tell(&Settings::default(), async |cluster| {
+            cluster.commit(5).await;
+            cluster
+                .sim
+                .sleep(Duration::from_millis(4000 + 130 * cluster.sim.seed()))
+                .await;
+            match has_power {
+                true => cluster.machines[C].crash(),
+                false => cluster.machines[C].cut_power(),
+            }
+            cluster.sim.sleep(Duration::from_millis(100 * tenths)).await;
+            cluster.replicas(A).commons().set_cut_off(true);
+            cluster
+                .sim
+                .sleep(Duration::from_millis(100 * (60 - tenths)))
+                .await;
+            assert_eq!(cluster.status(B).role, multiraft::Role::Leader);
+            cluster.restart(A);
+            cluster.sim.sleep(A_LONG_TIME).await;
+            assert!(cluster.is_recovered(A), "after {tenths} tenths");
+            cluster.commit(5).await;
+        });
+    }
+}

@@ -6,7 +6,11 @@ use base::probe;
 
 use crate::{demotions, disks, five, moves, restarts, snapshots};
 
-const CATCHERS: [(&str, fn()); 30] = [
+const CATCHERS: [(&str, fn()); 31] = [
+    (
+        "time-a-silence-by-each-leader",
+        demotions::a_dead_voter_is_demoted_in_six_seconds_whenever_the_lead_changes_hands,
+    ),
     (
         "promote-once-caught-up",
         demotions::one_that_returns_has_its_vote_at_once_however_far_behind_it_is,

@@ -289,3 +289,38 @@ pub fn a_snapshot_does_not_meet_the_compaction_filter_of_what_it_replaces() {
         cluster.settle().await;
     });
 }
+
+#[test]
+fn a_node_is_given_no_lead_back_until_it_has_all_its_snapshots() {
+    tell(&slow_copies(), async |cluster| {
+        cluster.commit(60).await;
+        for _ in 0..1200 {
+            cluster.commit_in(1, &NODES).await;
+        }
+        cluster.sim.sleep(Duration::from_secs(1)).await;
+        cluster.restart_empty(A);
+        cluster.leadership_of(A).await;
+        assert_eq!(cluster.replicas(A).statuses()[1].waiting, None);
+        cluster.settle().await;
+    });
+}
+
+#[test]
+fn old_entries_are_read_off_the_leaders_thread_and_it_commits_meanwhile() {
+    let settings = Settings {
+        log_tail_bytes: 1 << 20,
+        ..tiny()
+    };
+    tell(&settings, async |cluster| {
+        cluster.machines[C].crash();
+        cluster.commit_among(&[A], 200).await;
+        cluster.machines[A].delay_offloaded_work(A_LONG_TIME);
+        cluster.restart(C);
+        cluster.sim.sleep(A_LONG_TIME / 4).await;
+        cluster.commit_among(&[A], 20).await;
+        assert!(cluster.window(C, 0).borrow().length < 50);
+        cluster.machines[A].delay_offloaded_work(Duration::ZERO);
+        cluster.settle().await;
+        assert_eq!(cluster.window(C, 0).borrow().loads, 1);
+    });
+}

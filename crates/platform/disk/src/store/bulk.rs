@@ -4,6 +4,7 @@
 //! But a group whose new rows all follow its stored ones overlaps nothing. So it gets a file of its own,
 //! which is written beside the others and which RocksDB puts straight at the bottom. See journal/refills.md.
 
+use std::fs::File;
 use std::path::Path;
 use std::thread;
 
@@ -23,6 +24,8 @@ const EXTENSION: &str = "bulk-";
 /// Less is not worth a file.
 const MIN_BYTES: usize = 1 << 20;
 const MAX_THREADS: usize = 4;
+/// Those threads outrun the disk, and the log's sync waits behind whatever they have queued there.
+const MAX_UNSYNCED_BYTES: usize = 2 << 20;
 /// About the size from which compaction would compress the bottom level.
 const COMPRESS_ABOVE_BYTES: u64 = 16 << 30;
 
@@ -45,11 +48,16 @@ pub fn write(draft: &Draft<'_>, groups: &[Layers]) -> Outcome<Vec<GroupId>> {
     }
     let write_one = |layers: &Layers| -> Outcome {
         let name = format!("{}.{EXTENSION}{}", FAMILY.name(), layers.group);
-        let (mut file, prefix) = (
-            TableFile::new(draft.folder.join(name), &options),
-            Prefix::Space(layers.group, SPACE),
-        );
-        Merge::all(&layers.runs[SPACE as usize]).try_for_each(|update| file.add(prefix, update))?;
+        let (path, prefix) = (draft.folder.join(name), Prefix::Space(layers.group, SPACE));
+        let (mut file, mut unsynced_bytes) = (TableFile::new(path.clone(), &options), 0);
+        for update in Merge::all(&layers.runs[SPACE as usize]) {
+            file.add(prefix, update)?;
+            unsynced_bytes += update.size().bytes;
+            if unsynced_bytes >= MAX_UNSYNCED_BYTES {
+                unsynced_bytes = 0;
+                File::open(&path)?.sync_data()?;
+            }
+        }
         match is_small {
             true => file.finish_cached(),
             false => file.finish().map(drop),
@@ -134,6 +142,13 @@ mod tests {
             .iter()
             .filter(|it| it.level == 6 && it.column_family_name == Family::Space(SPACE).name());
         assert_eq!(at_the_bottom.map(|it| it.num_entries).sum::<u64>(), 24_002);
+        // A rewrite would have left a file of the same rows, but with no sequence numbers.
+        let rocks = &store.shared.database.rocks;
+        (rocks.wait_for_compact(&rocksdb::WaitForCompactOptions::default())).unwrap();
+        let family = store.shared.database.family(FAMILY);
+        let listing = rocks.property_value_cf(family, properties::SSTABLES);
+        let listing = listing.unwrap().unwrap();
+        assert!(!listing.contains("[0 .. 0]"), "{listing}");
 
         flush(clearing(), 12_000..15_000);
         let has = |(group, key): (u32, u32)| {

@@ -20,6 +20,9 @@ use crate::failure::failure;
 /// A space takes no more files while this many have yet to be compacted. A read looks in each.
 const MAX_FRESH_FILES: u64 = 48;
 const COMPACTION_POLL: Duration = Duration::from_millis(10);
+/// RocksDB would rewrite each file that is put straight at the bottom, only to zero its sequence number.
+/// That doubles what a refill writes. This puts it off by a year, and has no setter in the bindings.
+const LEAVE_BOTTOM_FILES: (&str, &str) = ("bottommost_file_compaction_delay", "31536000");
 
 pub fn reading(snapshot: &Snapshot<'_>) -> ReadOptions {
     let mut options = ReadOptions::default();
@@ -42,12 +45,15 @@ impl Database {
             ColumnFamilyDescriptor::new(family.name(), options)
         });
         let rocks = DB::open_cf_descriptors(&tuning.database(), path, families);
-        Ok(Self {
+        let database = Self {
             path: path.to_owned(),
             damage: DamageNote::read(path),
             rocks: rocks.map_err(|error| failure(path, error))?,
             compaction_filters,
-        })
+        };
+        let rows = database.family(Family::Space(Space::Latest));
+        database.checked(database.rocks.set_options_cf(rows, &[LEAVE_BOTTOM_FILES]))?;
+        Ok(database)
     }
 
     pub fn get(

@@ -58,4 +58,4 @@ A keeper that had been given up for lost lacks the entries for up to 10 s after 
 ## The simulator
 
 It had been made to wait 2 s, and for every promotion, before it took nodes away for good. It waits for neither again, and draws a `demote_after` of 2 s again.
-It takes an oracle and a data node at once, as before, unless a member is demoted at that instant. Then it takes only from that member's role. With both taken, 1 seed of 874 met the wait that remains.
+It takes an oracle and a data node at once, as before, unless a member is demoted at that instant. Then it takes the second once no survivor is demoted. With both taken at once, 1 seed of 874 met the wait that remains.

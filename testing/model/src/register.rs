@@ -23,6 +23,8 @@ pub struct Register {
     pub shards: [Nodes; 2],
     pub quorum: Quorum,
     pub newcomers_read_first: bool,
+    /// The keepers that the write did without.
+    pub unwritten: Nodes,
 }
 
 /// It joins the first zone, and takes the place of node 0 in the first shard.
@@ -105,7 +107,7 @@ impl Model for Register {
         // A newcomer reads as soon as the oracles answer, so it holds nobody up for long.
         let caught_up = State { new: 0, ..*it };
         let is_stuck = |zone: Nodes| !self.is_read(&caught_up, !zone);
-        if self.is_read(it, it.old | it.new) {
+        if self.is_read(it, it.old | it.new | self.unwritten) {
             return Some(FORGOTTEN);
         }
         [a | NEWCOMER, b, c]
@@ -125,6 +127,7 @@ mod tests {
         shards: [0b1101, 0b1110],
         quorum: Quorum::MostOfAShard,
         newcomers_read_first: true,
+        unwritten: 0,
     };
 
     #[test]
@@ -143,6 +146,15 @@ mod tests {
             };
             assert_eq!(shortest(&model).violation, None, "{model:?}");
         }
+    }
+
+    #[test]
+    fn a_write_cannot_do_without_even_one_keeper() {
+        let model = Register {
+            unwritten: 0b1000,
+            ..FOUR_NODES
+        };
+        assert_eq!(shortest(&model).violation, Some(FORGOTTEN));
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! What was true at the backup's moment is read from the first cluster's stores, behind their backs. A client
 //! of the second must find no tables, or else exactly that.
 
+use std::cell::Cell;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -122,7 +123,7 @@ async fn back_up(sim: &Sim) -> Result<Option<Evidence>, Violation> {
     let backups = async {
         let made = match random.chance(0.3) {
             true => take_snapshots(&trial, &operator, scenario.span).await,
-            false => follow(&operator, &scenario, &random).await,
+            false => follow(&operator, scenario.span, &random).await,
         };
         operator.machine.crash();
         made
@@ -173,17 +174,21 @@ async fn take_snapshots(
 }
 
 /// The command is killed now and then. Once the cluster has a hold for it, it must be able to go on,
-/// unless a disk has run short.
+/// unless a disk has run short since the last hold lapsed.
 async fn follow(
     operator: &Operator,
-    scenario: &Scenario,
+    span: Duration,
     random: &Random,
 ) -> Result<Vec<Rc<InMemory>>, Violation> {
     let (host, mut repository, mut is_held) = (operator.cluster.host(), Rc::default(), false);
-    let (span, may_lapse) = (
-        scenario.span,
-        scenario.faults.kinds.contains(&Fault::FillDisk),
-    );
+    let may_lapse = Cell::new(false);
+    let watch_disks = async {
+        loop {
+            let is_short = operator.cluster.everyone().any(|it| it.drive().is_filled());
+            may_lapse.update(|it| it || is_short);
+            host.sleep(Duration::from_millis(1)).await;
+        }
+    };
     let follow = async {
         loop {
             let following = operator.run(&repository, async |job| job.follow().await);
@@ -191,14 +196,18 @@ async fn follow(
             operator.machine.crash();
             is_held |= matches!(operator.progress.take(), Some(Progress::Following(_)));
             match ending {
-                Ok(Err(Error::HistoryGone)) if !is_held || may_lapse => repository = Rc::default(),
+                Ok(Err(Error::HistoryGone)) if !is_held || may_lapse.take() => {
+                    (repository, is_held) = (Rc::default(), false);
+                }
                 Ok(Err(Error::Unavailable(_))) | Err(_) => {}
                 Ok(Err(error)) => return failed(error),
             }
             host.sleep(random.span(Duration::ZERO..=10 * PAUSE)).await;
         }
     };
-    host.timeout(span, follow).await.map_or(Ok(()), Err)?;
+    host.timeout(span, futures_lite::future::or(follow, watch_disks))
+        .await
+        .map_or(Ok(()), Err)?;
     // The run's last check is that all history has been let go of.
     let release_all = async |job: Job<'_>| {
         let holds = changes::Holds::new(&job.cluster.coordinator);

@@ -66,6 +66,10 @@ pub fn run_seed(sim: &Sim, only: Option<Fault>, bill: Option<Bill>) -> Result<Su
     sim.network().set_limits(limits);
     let computing = scenario::draw_computing(&sizes, &scenario.faults);
     sim.set_computing(computing);
+    if scenario.faults.targets == Targets::OtherCoordinators {
+        // At a row to a page, an audit could spend all of `MAX_AUDIT` on its way to other threads.
+        sim.make_threads_prompt();
+    }
     tracing::info!(
         "{scenario:#?}, {limits:?}, {computing:?}, beside {:?}",
         bill.map(|it| it.name)
@@ -107,6 +111,10 @@ pub(crate) async fn found(sim: &Sim, Scenario { layout, faults, .. }: &Scenario)
         "founding is stuck\n{}",
         cluster.describe()
     );
+    if faults.at_founding {
+        // No write commits within a dead leader's lease, which may be longer than a snapshot's life.
+        sim.sleep(layout.settings.shard.lease).await;
+    }
     cluster
 }
 
@@ -144,8 +152,7 @@ impl<'a> Trial<'a> {
             troupe: None,
             table_ids,
         };
-        let mix = &trial.clients.load.mix;
-        let opening = trial.clients.insist(0, |_| mix.opening_accounts());
+        let opening = trial.clients.open_accounts();
         trial
             .demand("open the accounts", opening)
             .await
@@ -209,9 +216,9 @@ impl<'a> Trial<'a> {
         .await;
     }
 
-    /// The load goes on, but its new transactions sit idle on their locks for no longer at a time.
+    /// The load goes on, but its transactions sit idle on their locks for no longer at a time.
     pub fn limit_thinking(&self, longest: Option<Duration>) {
-        self.clients.longest_thought.set(longest);
+        self.clients.limit_thinking(longest);
     }
 
     /// Awaits `work` while the load starts no new bursts. Its transactions in flight go on.
@@ -296,7 +303,8 @@ impl<'a> Trial<'a> {
                 self.demand("catch up", cluster.caught_up()).await?;
             }
             if faults.lasting {
-                saboteur.disable_minority().await;
+                self.demand("let the demoted vote", saboteur.disable_minority())
+                    .await?;
                 self.demand_progress().await?;
             } else if faults.lasting_cut {
                 self.demand_service_despite(saboteur.cut_for_good().await)

@@ -220,9 +220,7 @@ fn draw_settings(random: &Random) -> Settings {
         &mut shard.resolve_every,
         &[ms(50), ms(2000), ms(2000)],
     );
-    // The least is below any row's size. It also sizes a handover's log entries, and a byte to each
-    // would make one take longer than recovery may.
-    vary(random, &mut shard.spill_bytes, &[16, 700, 1500]);
+    vary(random, &mut shard.spill_bytes, &[1, 700, 1500]);
     vary(random, &mut shard.max_note_bytes, &[1, 1200, 100_000]);
     vary(random, &mut shard.max_crowd, &[0, 2]);
     vary(random, &mut shard.crowd_timeout, &[ms(50)]);

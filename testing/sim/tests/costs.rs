@@ -9,13 +9,15 @@ use std::future::poll_fn;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all};
+use futures_util::future::join_all;
 use sim::{Client, Cluster, Layout, Protocol, Request};
 use simhost::Sim;
 
 const CLIENTS: i64 = 256;
 const ROUNDS: i64 = 8;
 const SPAN: Duration = Duration::from_millis(200);
+/// The allocations, bytes of log and frames of an idle second, which are charged to no request.
+const MAX_UPKEEP: [f64; 3] = [9000.0, 250.0, 380.0];
 const ACCOUNTS: &str = "INSERT INTO accounts SELECT generate_series(0, 9999), 1000000";
 const RECORD: &str = "INSERT INTO transfers VALUES ($1, 1, 2, 5) ON CONFLICT (id) DO NOTHING";
 const DEBIT: &str =
@@ -63,8 +65,8 @@ async fn run(clients: &mut [Client], form: Form, rounds: std::ops::Range<i64>) {
     .await;
 }
 
-/// All that a run of so many rounds costs, with its setting up.
-fn totals(form: Form, rounds: i64) -> [f64; 3] {
+/// All that a run of so many rounds costs, with its setting up. It is then `idle` for a while.
+fn totals(form: Form, rounds: i64, idle: Duration) -> [f64; 3] {
     let (sim, counts) = (Sim::new(0), Cell::default());
     let story = async {
         let mut layout = Layout {
@@ -82,7 +84,10 @@ fn totals(form: Form, rounds: i64) -> [f64; 3] {
         }
         run(&mut clients, form, 0..4).await;
         // Each run lasts as long, so that it has the same rounds of upkeep.
-        join(run(&mut clients, form, 4..4 + rounds), sim.sleep(SPAN)).await;
+        let ends_at = sim.now() + SPAN;
+        run(&mut clients, form, 4..4 + rounds).await;
+        assert!(sim.now() < ends_at, "the rounds have outlasted their span");
+        sim.sleep(ends_at - sim.now() + idle).await;
         let logged: usize = cluster.members().map(|it| it.drive().logged_bytes()).sum();
         counts.set((logged as u64, cluster.network.frames_sent()));
     };
@@ -91,7 +96,10 @@ fn totals(form: Form, rounds: i64) -> [f64; 3] {
 }
 
 fn check(form: Form, bounds: Costs) {
-    let (before, after) = (totals(form, 0), totals(form, ROUNDS));
+    let (before, after) = (
+        totals(form, 0, Duration::ZERO),
+        totals(form, ROUNDS, Duration::ZERO),
+    );
     let [allocations, log_bytes, frames] =
         [0, 1, 2].map(|it| (after[it] - before[it]) / (CLIENTS * ROUNDS) as f64);
     let costs = Costs {
@@ -167,4 +175,13 @@ fn a_point_read() {
             frames: 0.45,
         },
     );
+}
+
+#[test]
+fn an_idle_second() {
+    let form: Form = |id| vec![transfer(id, (CREDIT, 5000 + id))];
+    let [before, after] = [2, 12].map(|seconds| totals(form, 0, Duration::from_secs(seconds)));
+    let upkeep = [0, 1, 2].map(|it| (after[it] - before[it]) / 10.0);
+    println!("upkeep: {upkeep:?}");
+    assert!((0..3).all(|it| upkeep[it] <= MAX_UPKEEP[it]), "{upkeep:?}");
 }

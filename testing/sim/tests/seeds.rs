@@ -120,7 +120,8 @@ fn shortcut(bug: &str) -> Option<Fault> {
             Fault::HarrySplit
         }
         "trust-messages-of-an-earlier-boot" => Fault::Haunt,
-        "forget-history-that-a-voter-needs"
+        "draw-off-the-record"
+        | "forget-history-that-a-voter-needs"
         | "roll-a-sequence-back"
         | "roll-a-spill-back-by-its-start"
         | "serve-behind-the-fence"

@@ -360,7 +360,8 @@ impl Scheduler for Process {
     }
 
     fn offload(&self, _: base::host::Pool, job: Box<dyn FnOnce() + Send>) {
-        let delay = self.world().random.span(Duration::ZERO..=MAX_OFFLOAD_DELAY);
+        let longest = MAX_OFFLOAD_DELAY * u32::from(!self.world().are_threads_prompt.get());
+        let delay = self.world().random.span(Duration::ZERO..=longest);
         let (world, delay) = (
             self.hardware.world.clone(),
             delay + self.hardware.offload_delay.get(),

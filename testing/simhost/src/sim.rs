@@ -35,7 +35,11 @@ pub struct Sim {
 
 impl Sim {
     pub fn new(seed: u64) -> Self {
-        let world = World::new(seed);
+        // A number here reorders every story's events, as any change of the code may. It is off so that the
+        // gate's runs are fixed. Set it to find stories that pass by luck. See journal/shuffled-stories.md.
+        let shuffle = std::env::var("SIM_SHUFFLE")
+            .map_or(0, |it| it.parse::<u64>().expect("SIM_SHUFFLE is a number"));
+        let world = World::new(seed ^ shuffle.rotate_left(32));
         let sim = Self {
             seed,
             network: Network::new(&world),
@@ -51,6 +55,11 @@ impl Sim {
             sim.print_trace();
         }
         sim
+    }
+
+    /// From now on an offloaded job starts at once.
+    pub fn make_threads_prompt(&self) {
+        self.world.are_threads_prompt.set(true);
     }
 
     /// Prints every `tracing` event from now on. This does not change what happens.

@@ -18,6 +18,7 @@ pub(crate) struct World {
     pub random: Random,
     pub wakeups: Wakeups,
     pub computing: Cell<Computing>,
+    pub are_threads_prompt: Cell<bool>,
     pub disturbances: Disturbances,
     /// Every process that has started, by its number.
     pub processes: RefCell<Vec<Weak<Process>>>,
@@ -33,6 +34,7 @@ impl World {
             random: Random::new(seed),
             wakeups: Wakeups::default(),
             computing: Cell::default(),
+            are_threads_prompt: Cell::default(),
             disturbances: Disturbances::default(),
             processes: RefCell::default(),
             now: Cell::default(),

@@ -15,6 +15,8 @@ use tokio_util::either::Either;
 use crate::connection::{Connection, Error, Login, Statement};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often the first login is tried at an address that listens, and does not answer in time.
+const MAX_SLOW_LOGINS: usize = 10;
 /// Logins under way at one coordinator. Each hashes its password for milliseconds, so thousands
 /// that started together would all run out of time together.
 pub(crate) const MAX_LOGINS: usize = 64;
@@ -121,14 +123,17 @@ impl Target {
     pub(crate) async fn expect_reachable(&self) -> anyhow::Result<()> {
         let mut failures = Vec::new();
         for (coordinator, address) in self.coordinators.iter().enumerate() {
-            match self.connect(coordinator, &[]).await {
-                Ok(_) => return Ok(()),
-                // Something listens there, and is only slow.
-                Err(Error::Io(error))
-                    if error.kind() == io::ErrorKind::TimedOut && listens(address).await =>
-                {
-                    return Ok(());
+            let mut outcome = self.connect(coordinator, &[]).await.map(drop);
+            for _ in 1..MAX_SLOW_LOGINS {
+                let is_slow =
+                    matches!(&outcome, Err(Error::Io(it)) if it.kind() == io::ErrorKind::TimedOut);
+                if !is_slow || !listens(address).await {
+                    break;
                 }
+                outcome = self.connect(coordinator, &[]).await.map(drop);
+            }
+            match outcome {
+                Ok(()) => return Ok(()),
                 Err(error) => failures.push(format!("{address}: {error}")),
             }
         }

@@ -85,6 +85,8 @@ fn nor_does_its_session_give_a_number_that_it_had_cached() {
     tell(async |cluster| {
         fill(cluster).await;
         run(&mut cluster.connect().await, "CREATE SEQUENCE s CACHE 10").await;
+        // Only one oracle will be left, and it may not be of the two that have synced that commit.
+        cluster.sim.sleep(RESOLVING).await;
         let copies = Copies::take(cluster, &[ORACLES, DATA].concat()).await;
         let mut old = cluster.connect().await;
         assert_eq!(integers(&mut old, DRAW).await, [1]);

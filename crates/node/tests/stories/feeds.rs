@@ -59,6 +59,9 @@ fn a_consumer_that_was_given_a_discarded_commit_is_refused() {
         let resumed = transaction(&mut open(cluster, start).await.unwrap()).await;
         assert_eq!(resumed.unwrap().0, ["7"; 20]);
     });
+    assert!(base::probe::has_reached(
+        "changes: a stream meets a recovery"
+    ));
 }
 
 #[test]

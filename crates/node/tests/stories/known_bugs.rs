@@ -4,11 +4,12 @@
 use base::ShardId;
 use node::Later;
 
-use crate::cluster::{A_WHILE, DATA, ORACLES, Recover, tell};
+use crate::cluster::{A_WHILE, DATA, ORACLES, Recover, has_leaders, tell};
 use crate::cold_copies::{Copies, split};
 use crate::four_disks::{put_back_behind, read_no_half};
-use crate::last_copy::{RESOLVING, add_to_every_row, count};
+use crate::last_copy::{RESOLVING, add_to_every_row, count, fill};
 use crate::lost_definitions::drop_a_table_before_a_recovery;
+use crate::oracles::{add_spare, remove};
 use crate::rot::{found_with_rows, in_shard};
 use crate::whole_books::fill_two_shards;
 
@@ -63,5 +64,56 @@ fn recover_joins_two_histories_though_a_shard_split_in_the_lost_one() {
         cluster.settled().await;
         (cluster.admin().go_back(|_| true).await).expect("the histories stay apart");
         assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
+/// See journal/bugs/two-nodes-lost-as-a-third-returns.md.
+#[test]
+#[should_panic(expected = "a group waits")]
+fn the_rest_serve_though_an_oracle_and_a_data_node_are_lost_as_a_third_node_returns() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cluster.machine("data-3").pause();
+        cluster.settled().await;
+        cluster.crash(&["oracle-1", "data-1"]);
+        cluster.machine("data-3").resume();
+        assert!(has_leaders(&cluster.settled().await), "a group waits");
+    });
+}
+
+/// See journal/bugs/waits-of-membership.md, as for the next two.
+#[test]
+#[should_panic(expected = "a group waits")]
+fn a_node_restarts_just_as_another_dies() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cluster.crash(&["data-1", "data-2"]);
+        cluster.start(&["data-2"]);
+        assert!(has_leaders(&cluster.settled().await), "a group waits");
+    });
+}
+
+#[test]
+#[should_panic(expected = "it waits to join")]
+fn a_node_starts_while_its_link_to_the_maps_leader_is_cut() {
+    tell(async |cluster| {
+        cluster.found().await;
+        let leader = cluster.settled().await.map.leader.unwrap();
+        (cluster.sim.network()).cut(&cluster.machine("data-1"), &cluster.machine(&leader));
+        let start = cluster.launch("data-1", cluster.config("data-1"));
+        let start = cluster.sim.host().timeout(A_WHILE, start).await;
+        start.expect("it waits to join").unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "OracleDown")]
+fn an_oracle_is_replaced_while_another_is_dead() {
+    tell(async |cluster| {
+        cluster.found().await;
+        add_spare(cluster, "oracle-4", "oracle-3").await;
+        cluster.crash(&["oracle-1"]);
+        cluster.settled().await;
+        remove(cluster, "oracle-2", "oracle-3").await.unwrap();
     });
 }

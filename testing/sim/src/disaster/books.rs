@@ -246,7 +246,12 @@ impl State {
 
     async fn move_money(&self, client: &mut Client) -> Result<(), Failure> {
         let is_after_recovery = self.is_recovered.get();
+        let asked_at = self.cluster.host().now().since_start;
         let number = client.integer("SELECT nextval('numbers')").await?;
+        let is_in_order = (self.drawn.borrow().range(number + 1..)).all(|(_, at)| *at >= asked_at);
+        self.expect(is_in_order, || {
+            format!("the sequence went back to {number}")
+        });
         let now = self.cluster.host().now().since_start;
         let is_new = self.drawn.borrow_mut().insert(number, now).is_none();
         self.expect(is_new, || format!("the number {number} was given twice"));

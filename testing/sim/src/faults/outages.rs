@@ -250,37 +250,46 @@ impl Saboteur {
     }
 
     /// Puts one oracle and one data node, or with five copies up to two, out of action, and leaves them so.
+    ///
+    /// A member regains its vote with no leader only while the other role is whole. So if any is demoted,
+    /// the second role is struck only once the survivors of the first can all vote.
     pub async fn disable_minority(&self) {
-        let (cluster, network) = (&self.cluster, &self.cluster.network);
         self.mid_burst().await;
-        let data_nodes: Vec<_> = cluster.living_data_nodes().cloned().collect();
-        let oracles: Vec<_> = cluster.living_oracles().cloned().collect();
-        let roles = std::iter::repeat_n(&data_nodes, self.tolerance(node::Role::Data));
-        // A group with a demoted member is promised service only while the other role is whole.
-        let has_demoted = |role: &[Member]| {
-            role.iter()
+        let mut roles = [
+            Vec::from_iter(self.cluster.living_data_nodes().cloned()),
+            Vec::from_iter(self.cluster.living_oracles().cloned()),
+        ];
+        self.random.shuffle(&mut roles);
+        let victims = self.disable_minority_of(&roles[0]);
+        let survives = |it: &&Member| victims.iter().all(|victim| victim.name() != it.name());
+        let survivors = || roles.iter().flatten().filter(survives);
+        let ids = Vec::from_iter(survivors().filter_map(|it| self.cluster.id_of(it)));
+        let demoted = || {
+            survivors()
                 .flat_map(Member::replicas)
-                .any(|it| !it.demoted.is_empty())
+                .flat_map(|it| it.demoted)
         };
-        let spared = match (has_demoted(&data_nodes), has_demoted(&oracles)) {
-            (false, false) => None,
-            (true, false) => Some(node::Role::Oracle),
-            (false, true) => Some(node::Role::Data),
-            (true, true) => Some(self.random.pick(&[node::Role::Oracle, node::Role::Data])),
-        };
-        for role in roles
-            .chain([&oracles])
-            .filter(|it| Some(it[0].role()) != spared)
-        {
-            let (victim, others) = (self.random.pick(role), cluster.members());
+        while demoted().any(|it| ids.contains(&it)) {
+            self.host.sleep(Duration::from_millis(5)).await;
+        }
+        self.disable_minority_of(&roles[1]);
+    }
+
+    fn disable_minority_of(&self, role: &[Member]) -> Vec<Member> {
+        let (cluster, network) = (&self.cluster, &self.cluster.network);
+        let count = self.tolerance(role[0].role());
+        let victims = Vec::from_iter((0..count).map(|_| self.random.pick(role)));
+        for victim in &victims {
+            let others = cluster.members();
             match self.random.below(5) {
-                0 => self.kill(&victim),
+                0 => self.kill(victim),
                 1 => victim.pause(),
-                2 => cluster.isolate(&victim),
-                3 => others.for_each(|other| network.cut_one_way(other, &victim)),
-                _ => others.for_each(|other| network.cut_one_way(&victim, other)),
+                2 => cluster.isolate(victim),
+                3 => others.for_each(|other| network.cut_one_way(other, victim)),
+                _ => others.for_each(|other| network.cut_one_way(victim, other)),
             }
         }
+        victims
     }
 
     pub(super) async fn heal_later(&self) {

@@ -3,14 +3,17 @@
 //! Orders are written through two views, while the table beneath is exchanged for another. A shelf
 //! always holds three rows, however it is rebuilt, and is read by transactions that define things, and
 //! written by those that began before it gained a column. A vault holds a secret only while its
-//! visitor may not read it.
+//! visitor may not read it. Slips are orders that are written blindly, to a table that is often rewritten.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use async_trait::async_trait;
+use futures_lite::future::try_zip;
 
 use super::{Bill, Halt, Sideshow, Stage, demand};
+use crate::client::{Failure, Protocol, Request};
 
 pub const MIGRATIONS: Bill = Bill {
     name: "migrations",
@@ -19,11 +22,14 @@ pub const MIGRATIONS: Bill = Bill {
         "follow-a-table-to-new-storage",
         "let-a-grant-reach-the-past",
         "read-old-rows-under-a-new-definition",
+        "trust-a-guessed-schema",
     ],
     make: |_| Box::<Migrations>::default(),
 };
 
 const LEVELS: [&str; 3] = ["READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"];
+const REWRITE_SLIPS: &str = "ALTER TABLE slips ALTER id TYPE bigint USING id + 0";
+const MAX_SLIPS_IN_A_TURN: usize = 12;
 const STOCK: &str = "INSERT INTO shelf VALUES (1), (2), (3)";
 
 #[derive(Default)]
@@ -51,6 +57,48 @@ impl Migrations {
             _ => &[&begin, &insert, "COMMIT"],
         };
         stage.attempt(texts, &[]).await?;
+        self.acknowledged.borrow_mut().push(number);
+        Ok(())
+    }
+
+    /// The rewrite goes through another coordinator, so that this one goes on guessing the old definition.
+    async fn rewrite_slips(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
+        let other = (stage.coordinator + 1) % stage.cluster.coordinators.len();
+        let (cluster, life) = (stage.cluster, stage.cluster.coordinators[other].starts());
+        let is_over = Cell::new(false);
+        let rewrite = async {
+            let mut client = cluster
+                .connect(other)
+                .await
+                .or(Err(Failure::Disconnected))?;
+            client.execute(REWRITE_SLIPS).await?;
+            is_over.set(true);
+            Ok(())
+        };
+        let write = async {
+            for count in (0..).take_while(|_| !is_over.get()) {
+                // A machine that lost its power never said goodbye.
+                if cluster.coordinators[other].starts() != life {
+                    return Err(Failure::Disconnected.into());
+                }
+                match count < MAX_SLIPS_IN_A_TURN {
+                    true => self.write_slip(stage).await?,
+                    false => stage.host.sleep(Duration::from_millis(20)).await,
+                }
+            }
+            Ok(())
+        };
+        try_zip(rewrite, write).await.map(drop)
+    }
+
+    async fn write_slip(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
+        let number = self.next_number();
+        let insert = [Request::new("INSERT INTO slips VALUES ($1)", [number])];
+        stage
+            .client
+            .send(&insert, Protocol::Prepared)
+            .await
+            .last()?;
         self.acknowledged.borrow_mut().push(number);
         Ok(())
     }
@@ -159,14 +207,15 @@ impl Sideshow for Migrations {
             "CREATE TABLE east (id int PRIMARY KEY); CREATE TABLE west (id int PRIMARY KEY);
              CREATE VIEW depot AS TABLE east; CREATE VIEW orders AS TABLE depot;
              CREATE TABLE mover (); CREATE TABLE bystander (); CREATE TABLE shelf (n int); {STOCK};
-             CREATE TABLE vault AS SELECT 1 AS secrets; CREATE ROLE visitor"
+             CREATE TABLE vault AS SELECT 1 AS secrets; CREATE ROLE visitor;
+             CREATE TABLE slips (id bigint PRIMARY KEY)"
         );
         stage.client.execute(&tables).await?;
         Ok(())
     }
 
     async fn act(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
-        match stage.random.below(15) {
+        match stage.random.below(16) {
             0 => self.judge(stage).await,
             1 => self.move_orders(stage).await,
             2 | 3 => self.rebuild_shelf(stage).await,
@@ -174,13 +223,18 @@ impl Sideshow for Migrations {
             6 | 7 => self.dust_shelf(stage).await,
             8 => self.open_or_close_vault(stage).await,
             9 | 10 => self.visit_vault(stage).await,
+            11 => self.rewrite_slips(stage).await,
             _ => self.order(stage).await,
         }
     }
 
     async fn judge(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
         let acknowledged = self.acknowledged.borrow().clone();
-        let shown = stage.client.execute("TABLE orders").await?.integers();
+        let shown = stage
+            .client
+            .execute("TABLE orders UNION ALL TABLE slips")
+            .await?
+            .integers();
         let shown = BTreeSet::from_iter(shown.concat());
         let lost = acknowledged.iter().find(|order| !shown.contains(order));
         demand(lost.is_none(), || format!("order {lost:?} is lost"))

@@ -16,6 +16,8 @@ pub const WAGES: Bill = Bill {
     make: |_| Box::<Wages>::default(),
 };
 
+const MAX_COLUMN_BYTES: u64 = 320;
+
 #[derive(Default)]
 struct Wages {
     turns: Cell<u64>,
@@ -48,7 +50,11 @@ impl Sideshow for Wages {
 
     async fn act(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
         let turn = self.turns.replace(self.turns.get() + 1);
-        let alter = format!("ALTER TABLE wages ADD note_{turn} text");
+        // A table's definition is a row, so small frames leave room for only a few dozen columns.
+        let alter = match turn / 4 * MAX_COLUMN_BYTES < stage.host.limits().row_bytes() as u64 {
+            true => format!("ALTER TABLE wages ADD note_{turn} text"),
+            false => format!("ALTER TABLE wages ALTER paid SET DEFAULT {turn}"),
+        };
         match turn % 4 {
             0 => pay_a_bonus(stage).await,
             1 => run_the_payroll(stage).await,

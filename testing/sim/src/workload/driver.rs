@@ -62,7 +62,7 @@ pub struct Clients {
     /// While this is set, only the auditor starts new bursts.
     pub resting: Cell<bool>,
     /// A bound on how long the transactions that begin from now on sit idle after each statement.
-    pub longest_thought: Cell<Option<Duration>>,
+    longest_thought: Cell<Option<Duration>>,
     stopping: Cell<bool>,
     changed: Signal,
 }
@@ -99,6 +99,18 @@ impl Clients {
             stopping: Cell::default(),
             changed: Signal::default(),
         })
+    }
+
+    pub fn limit_thinking(&self, longest: Option<Duration>) {
+        self.longest_thought.set(longest);
+        self.changed.notify();
+    }
+
+    /// Its client never gives up, since it could not then tell whether the accounts exist.
+    pub async fn open_accounts(&self) {
+        self.stopping.set(true);
+        self.insist(0, |_| self.load.mix.opening_accounts()).await;
+        self.stopping.set(false);
     }
 
     /// Starts the clients, and an auditor that reads only through the first coordinator.
@@ -194,10 +206,7 @@ impl Clients {
             }
             for _ in 0..self.random.within(1..=self.load.burst_length) {
                 let plan = self.load.mix.plan(self.next_id(), &self.random);
-                let mut plan = self.perhaps_in_the_past(plan);
-                if let Some(longest) = self.longest_thought.get() {
-                    plan.thinking = plan.thinking.min(longest);
-                }
+                let plan = self.perhaps_in_the_past(plan);
                 let coordinator = self.random.below(self.cluster.coordinators.len());
                 let interruption = self.draw_interruption();
                 self.run(&mut line, coordinator, plan, interruption).await;
@@ -287,6 +296,7 @@ impl Clients {
             host: &self.host,
             client: &mut open.client,
             record: &mut record,
+            longest_thought: (&self.longest_thought, &self.changed),
         };
         let give_up = async {
             match interruption {

@@ -2,9 +2,11 @@
 //!
 //! The record is true at every wait, so a client may give up at any of them.
 
+use std::cell::Cell;
 use std::time::Duration;
 
-use base::{Host, Timestamp};
+use base::{Host, Signal, Timestamp};
+use futures_lite::future::or;
 
 use super::{Answer, Delivery, Ending, Outcome, Plan, Record, Row, Statement};
 use crate::client::{Client, Failure, Replies, Reply, Request};
@@ -35,6 +37,8 @@ pub(super) struct Session<'a> {
     pub host: &'a Host,
     pub client: &'a mut Client,
     pub record: &'a mut Record,
+    /// A limit that may be set in the middle of a thought, and the signal that is then given.
+    pub longest_thought: (&'a Cell<Option<Duration>>, &'a Signal),
 }
 
 /// The connection is of no further use.
@@ -71,7 +75,13 @@ impl Session<'_> {
         for statement in &plan.statements {
             let reply = self.send_one(statement).await.last()?;
             self.record.answers.push(answer(statement, &reply));
-            self.host.sleep(plan.thinking).await;
+            let cut_short = async {
+                let (limit, changed) = self.longest_thought;
+                self.host
+                    .sleep(changed.wait_for(|| limit.get()).await)
+                    .await;
+            };
+            or(self.host.sleep(plan.thinking), cut_short).await;
         }
         let Some(ending) = self.ask_to_end() else {
             return Ok(());

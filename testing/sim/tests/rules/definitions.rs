@@ -500,6 +500,9 @@ fn an_index_that_has_timed_out_behind_a_lock_is_not_finished_by_another_coordina
             assert_eq!(count(&mut writer, "SELECT count(*) FROM pg_index").await, 1);
         });
     }
+    assert!(base::probe::has_reached(
+        "sql: an index that cannot be removed at once is disowned"
+    ));
 }
 
 #[test]

@@ -67,6 +67,24 @@ fn only_tables_that_a_feed_may_give_have_their_changes_logged() {
 }
 
 #[test]
+fn a_transaction_too_large_to_keep_is_read_again_and_given_whole() {
+    tell(async |bank| {
+        let teller = &mut bank.teller().await;
+        let table = "CREATE TABLE letters (id int PRIMARY KEY, body text)";
+        let fill =
+            "INSERT INTO letters SELECT g, repeat('x', 100000) FROM generate_series(1, 100) g";
+        run(teller, &[table, OPEN, fill]).await;
+        let count = format!(
+            "SELECT count(*), count(DISTINCT left(data, 60)) FROM {CHANGES} WHERE length(data) > 100000"
+        );
+        assert_eq!(text(teller, &count).await, "100, 100");
+    });
+    assert!(base::probe::has_reached(
+        "changefeed: a large transaction is read again"
+    ));
+}
+
+#[test]
 fn each_transaction_of_a_pipeline_is_given_by_itself() {
     let story = async |bank: &Bank<'_>| {
         let teller = &mut bank.teller().await;

@@ -122,4 +122,7 @@ fn if_the_outcome_of_several_is_unknown_none_is_said_to_be_skipped() {
         cluster.heal();
         assert_eq!(bank.balances().await, [400, 400]);
     });
+    assert!(base::probe::has_reached(
+        "postgres: the outcome of several transactions is unknown"
+    ));
 }

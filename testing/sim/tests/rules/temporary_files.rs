@@ -83,6 +83,8 @@ fn each_operator_gives_from_disk_what_it_gives_from_memory() {
     for ((query, plain), spilled) in QUERIES.iter().zip(plain).zip(spilled) {
         assert!(!plain.is_empty() && plain == spilled, "{query}");
     }
+    assert!(base::probe::has_reached("sql: a hash join spills"));
+    assert!(base::probe::has_reached("sql: a set of rows spills"));
 }
 
 #[test]

@@ -362,3 +362,15 @@ fn every_kind_of_search_on_one_table_gets_its_turn() {
         load(pair.cluster, 18, turn).await.demand(8, 1600);
     });
 }
+
+#[test]
+fn a_distant_worker_is_not_starved_by_those_who_reach_each_free_job_first() {
+    tell(JOBS, async |pair| {
+        pair.cluster.coordinators[1].slow_network(Duration::from_millis(10));
+        let turn = replace_a_job("ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED", 1);
+        load(pair.cluster, 12, turn).await.demand(2, 3000);
+    });
+    assert!(base::probe::has_reached(
+        "sql: a search that skips goes ahead of its rivals"
+    ));
+}

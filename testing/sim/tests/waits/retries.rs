@@ -46,6 +46,9 @@ fn a_routines_statement_is_retried_whatever_came_before_it() {
         assert_eq!(losing(pair, &block(&body)).await, "DO");
         assert_eq!(pair.first(SHOW).await, "0 101");
     });
+    assert!(base::probe::has_reached(
+        "sql: a routine's statement is run again at a later snapshot"
+    ));
 }
 
 #[test]

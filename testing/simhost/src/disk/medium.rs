@@ -13,6 +13,10 @@ impl Drive {
         self.0.was_ever_filled.set(true);
     }
 
+    pub fn is_filled(&self) -> bool {
+        self.0.free_bytes.get().is_some()
+    }
+
     pub fn was_ever_filled(&self) -> bool {
         self.0.was_ever_filled.get()
     }

@@ -20,12 +20,15 @@ use crate::machine::Command;
 use crate::machine::handover_state::HandoverState;
 use crate::verbs;
 
+/// Nobody serves until every piece is logged, so no setting may make them tiny.
+const MIN_PIECE_BYTES: usize = 64;
+
 impl Leader {
     /// Ends this leader's service, and leaves its successor what it needs to carry on unnoticed.
     pub fn log_handover_state(&self) {
         self.give_back_reserves();
         let handover_state = codec::encode(&self.handover_state());
-        let piece_bytes = self.node.settings.spill_bytes;
+        let piece_bytes = self.node.settings.spill_bytes.max(MIN_PIECE_BYTES);
         for (number, piece) in handover_state.chunks(piece_bytes).enumerate() {
             let offset = number * piece_bytes;
             let mut command = codec::encode(&Command::HandOver { offset });

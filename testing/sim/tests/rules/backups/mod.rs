@@ -2,6 +2,7 @@
 
 mod following;
 mod restores;
+mod splits;
 
 use std::rc::Rc;
 

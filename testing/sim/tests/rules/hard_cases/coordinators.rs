@@ -73,7 +73,7 @@ async fn catch_at(sim: &Sim, cluster: &Cluster, victim: &Member, point: Point, f
 
 /// Reads every row again and again, until a writer of every row has committed.
 async fn others_go_on(sim: &Sim, trial: &Trial<'_>, writer: Writer) {
-    // Nothing bounds the wait for a live client that idles with a row, so none may begin to.
+    // Nothing bounds the wait for a live client that idles with a row, so none may.
     trial.limit_thinking(Some(3 * MILLISECOND));
     let reader = async {
         loop {

@@ -87,7 +87,7 @@ fn a_node_that_goes_back_during_finalizing_either_prevents_that_or_is_refused() 
             "admit-an-old-node-while-finalizing",
         ],
         |bug| {
-            for (seed, is_aimed) in (0..40).map(|it| (it, false)).chain([(0, true)]) {
+            for (seed, is_aimed) in (0..64 + 40).map(|it| (it, false)).chain([(0, true)]) {
                 let sim = Sim::new(seed);
                 sim.run(async {
                     let cluster = &Cluster::start(&sim, &founded_by_the_last_release()).await;
@@ -119,14 +119,22 @@ async fn go_back_during_finalizing(sim: &Sim, cluster: &Cluster, is_aimed: bool)
         true => (&cluster.coordinators[0], 100 * MILLISECOND),
         false => (victim, delay),
     };
-    cluster.data_nodes[2].slow_network(delay);
+    // In the first seeds the race is with the map's log instead.
+    let longest_wait = if sim.seed() < 64 && !is_aimed {
+        let sync = random.pick(&[MILLISECOND, 20 * MILLISECOND]);
+        (cluster.oracles.iter()).for_each(|it| it.drive().set_latency(sync..=sync));
+        3 * MILLISECOND + sync
+    } else {
+        cluster.data_nodes[2].slow_network(delay);
+        5 * delay
+    };
     let go_back = async {
         if is_aimed {
             sim.wait_for(|| formats(cluster).all(|it| it == NEW.newest).then_some(()))
                 .await;
             sim.sleep(3 * delay / 2).await;
         } else {
-            sim.sleep(random.span(MILLISECOND / 2..=5 * delay)).await;
+            sim.sleep(random.span(MILLISECOND / 2..=longest_wait)).await;
         }
         victim.install(OLD);
         victim.start();

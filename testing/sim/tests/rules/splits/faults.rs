@@ -260,3 +260,24 @@ fn a_split_ends_though_its_child_takes_longer_to_answer_than_the_first_cut_waits
         assert_eq!(bank.balance(Bob).await, 100);
     });
 }
+
+/// An open bug. See journal/bugs/waits-of-membership.md.
+#[test]
+#[should_panic(expected = "the split ends")]
+fn a_split_ends_though_its_rows_are_written_faster_than_they_are_copied() {
+    let mut settings = node::Settings::default();
+    (
+        settings.shard.max_backlog_bytes,
+        settings.shard.max_tail_bytes,
+    ) = (500, 500);
+    crate::stage::tell_with(settings, &[], async |bank| {
+        let ([_, upper], mut teller) = (bank.halves(), bank.teller().await);
+        bank.leader(upper).delay_offloaded_work(SECOND / 2);
+        let write = async {
+            loop {
+                teller.add(upper, 1).await.unwrap();
+            }
+        };
+        futures_lite::future::or(write, bank.split_off(upper)).await;
+    });
+}

@@ -23,6 +23,9 @@ Of 7,706 fresh seeds, 10 failed. Each was a fault of the harness.
 | `discarded_draws` | A split overtook a draw, which skipped a number. | It counts from the numbers that were given. |
 | `nor_does_its_session_give_a_number_that_it_had_cached` | The one oracle that is left had missed `CREATE SEQUENCE`. | It waits before the copy. |
 | `a_coordinator_is_frozen_at_each_point…` | A live client had begun to idle on a row before idling was limited. | The limit cuts such idling short too. |
+| `a_leader_among_the_pieces…` | Its planted bug shows only if a cut link reconnects before the leader steps down. | It is also told with frames that are only lost. |
+| two of `proxies`, in 19 orders of 99 | [A bug](bugs/hot-parent-got-no-proxy.md). | None to the stories. |
+| `nodes_that_join_one_after_another…` | Not known. It passed in 99 other orders. | None. |
 
 ## Strictness that is restored
 

@@ -290,9 +290,14 @@ fn a_leader_among_the_pieces_of_a_row_sends_a_snapshot_to_the_one_follower_that_
     // Any one crash may by chance leave no piece to the snapshot.
     prove(&bugs, |bug| {
         // A follower that has been demoted takes an election to return, and the new leader is among no pieces.
-        let delays = [60 * SECOND, settings.replica.demote_after];
+        // So may one whose link was cut, and is slow to reconnect. One that only lost frames is heard at once.
+        let ways = [
+            (60 * SECOND, false),
+            (60 * SECOND, true),
+            (settings.replica.demote_after, true),
+        ];
         let crashes = (50..=250).rev().step_by(4);
-        for (crash_ms, demote_after) in crashes.flat_map(|ms| delays.map(|it| (ms, it))) {
+        for (crash_ms, (demote_after, is_cut)) in crashes.flat_map(|ms| ways.map(|it| (ms, it))) {
             let mut settings = settings.clone();
             settings.replica.demote_after = demote_after;
             run_small(settings, bug, async |bank, teller| {
@@ -302,9 +307,11 @@ fn a_leader_among_the_pieces_of_a_row_sends_a_snapshot_to_the_one_follower_that_
                 // A snapshot that had begun would be resumed, and none made among the pieces.
                 bank.sim.sleep(SECOND).await;
                 bank.cluster.caught_up().await;
-                bank.cluster
-                    .network
-                    .isolate(&followers[0], [&*leader, &*followers[1]]);
+                let (network, away) = (&bank.cluster.network, followers[0].name().to_owned());
+                match is_cut {
+                    true => network.isolate(&followers[0], [&*leader, &*followers[1]]),
+                    false => network.intercept(move |frame| lose_among_data_nodes(&away, frame)),
+                }
                 bank.sim.sleep(3 * SECOND).await;
                 writer.run(FILL).await.unwrap();
                 bank.sim.sleep(3 * SECOND).await;
@@ -314,7 +321,8 @@ fn a_leader_among_the_pieces_of_a_row_sends_a_snapshot_to_the_one_follower_that_
                     .stalled(crash_ms * MILLISECOND, writer.run(WIDEN))
                     .await;
                 followers[1].crash();
-                bank.cluster.network.heal();
+                network.heal();
+                network.release();
                 let _either_way = bank.within(20 * SECOND, widening).await;
                 writer.run("COMMIT").await.unwrap();
                 let again = WIDEN.replace("'b'", "'c'");
@@ -325,6 +333,14 @@ fn a_leader_among_the_pieces_of_a_row_sends_a_snapshot_to_the_one_follower_that_
             });
         }
     });
+}
+
+fn lose_among_data_nodes(away: &str, frame: &simhost::Frame<'_>) -> simhost::Fate {
+    let ends = [frame.from, frame.to];
+    match ends.contains(&away) && ends.iter().all(|it| it.starts_with("data")) {
+        true => simhost::Fate::Lose,
+        false => simhost::Fate::Deliver,
+    }
 }
 
 #[test]

@@ -14,7 +14,9 @@ use protocol::Mode;
 
 /// Beyond this much of keys, a generation remembers only their tables.
 const MAX_KEY_BYTES: usize = 128 << 10;
-const MAX_GENERATIONS: usize = 12;
+/// At 20 ms each, these must cover a lock that is backdated by a ticket's age and its life. Otherwise the
+/// releases of those that are refused keep all later ones refused too.
+const MAX_GENERATIONS: usize = 24;
 const UNDATED: Timestamp = Timestamp(u64::MAX);
 
 /// It notes nothing until it is [started](Self::start).
@@ -158,6 +160,17 @@ mod tests {
         date(&mut releases, 20);
         assert!(bars(&releases, 1, Mode::NoKeyUpdate, 19));
         assert!(!bars(&releases, 1, Mode::NoKeyUpdate, 20));
+    }
+
+    #[test]
+    fn steady_releases_of_other_rows_bar_no_lock_that_a_spare_ticket_backdates() {
+        let mut releases = started_at(10);
+        for now_ms in (20..=1000).step_by(20) {
+            releases.note(&key(7, 0), Mode::Update);
+            date(&mut releases, now_ms);
+        }
+        let since_ms = 1000 - 2 * oracle::SPARE_LIFE.as_millis() as u64;
+        assert!(!releases.bars(&key(7, 1), Mode::KeyShare, Timestamp(since_ms)));
     }
 
     #[test]

@@ -238,3 +238,35 @@ def a_copy_may_run_two_migrations_before_its_source_runs_the_first(db):
         for side in copy, source:
             side("ALTER TABLE fees ALTER amount TYPE bigint USING amount * 100", "ALTER TABLE fees RENAME amount TO cents")
         expect_alike(source, copy, "TABLE fees")
+
+
+CENTS = "ALTER TABLE t ALTER amount TYPE bigint USING amount * 100"
+
+
+def migrate_in_steps(db, *steps):
+    schema = "CREATE TABLE t (id int PRIMARY KEY, code int NOT NULL, amount int)"
+    with subscribed(db, schema, "INSERT INTO t SELECT n, n, n FROM generate_series(1, 4) n") as (source, copy):
+        for side in copy, source:
+            side("; ".join(steps))
+        expect_alike(source, copy, "TABLE t ORDER BY 1")
+
+
+@case("hang")
+def a_rewrite_may_precede_a_column_that_is_added_filled_and_required(db):
+    """Its updates say nothing of that column."""
+    fill = "UPDATE t SET currency = 'EUR'"
+    migrate_in_steps(db, CENTS, "ALTER TABLE t ADD currency text", fill, "ALTER TABLE t ALTER currency SET NOT NULL")
+
+
+@case("hang")
+def a_rewrite_may_precede_another_columns_change_of_type(db):
+    """Open: its updates have the other column's old values, which the new type cannot read."""
+    migrate_in_steps(db, CENTS, "ALTER TABLE t ALTER code TYPE boolean USING code > 2")
+
+
+@case("hang")
+def a_rewritten_column_may_go_on_to_become_the_key(db):
+    """Open: its rows were matched by the old key."""
+    migrate_in_steps(
+        db, "ALTER TABLE t ALTER code TYPE bigint USING code + 1", "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (code)"
+    )

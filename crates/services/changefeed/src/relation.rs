@@ -325,10 +325,14 @@ impl Relation {
     /// This under the names that `last` has, and with its columns, as far as our rows can say those.
     /// Columns that were added since must be appended to the rows.
     pub fn shaped_like(&self, last: &Self) -> Self {
+        // A later column is given only to find rows by. Its first value may break a later constraint.
+        let key = last.stored_key();
         let column = |late: &Column| {
             let own = self.columns.iter().find(|it| it.position == late.position);
             let is_constant = late.position >= self.stored.columns.len()
-                && last.stored.columns[late.position].missing.is_some();
+                && (key.is_empty() || key.contains(&late.position))
+                && (last.stored.columns[late.position].missing.as_ref())
+                    .is_some_and(|it| !it.is_null());
             Some(Column {
                 name: late.name.clone(),
                 is_key: late.is_key,

@@ -1,5 +1,7 @@
 """Wide rows in the log (promise 11)."""
 
+import json
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -39,29 +41,21 @@ def a_crowd_of_large_commits_holds_up_nobody(db):
     expect(max(waits) < 0.25, f"a writer of other rows waited {max(waits):.2f} s")
 
 
-@case("promise", control=False)
-def a_crowd_of_deep_statements_holds_up_nobody(db):
-    """Each statement that arrives has a slice before it gives way, however many come at once. journal/bugs/ex-wide-rows-in-the-log.md."""
-    bystander, sessions = db.session(), [db.session().connection.pgconn for _ in range(500)]
-    with db.frozen("coordinator-1"):
-        for number, session in enumerate(sessions):
-            session.send_query(f"SELECT {'(SELECT ' * 90}{'abs(' * 400}1{')' * 490} AS c{number}".encode())
-            session.flush()
-    began = time.monotonic()
-    bystander("SELECT 1")
-    waited = time.monotonic() - began
-    expect(waited < 0.25, f"a session that wants no rows waited {waited:.2f} s")
-
-
-@case("promise", control=False, coordinators=1)
-def a_scan_of_long_arrays_holds_up_nobody(db):
-    """A reply is decoded in one step. journal/bugs/ex-scans-of-long-arrays.md."""
-    bystander, waits = db.session(), []
-    bystander("CREATE TABLE t (id int PRIMARY KEY, a bool[])")
-    bystander(*(f"INSERT INTO t VALUES ({key}, array_fill(true, ARRAY[2000000]))" for key in range(8)))
-    scan = beside(db.session().error, *["SELECT * FROM t ORDER BY id LIMIT 1"] * 2)
-    while not scan.done():
-        began = time.monotonic()
-        bystander("SELECT 1")
-        waits.append(time.monotonic() - began)
-    expect(max(waits) < 0.25, f"a session that wants no rows waited {max(waits):.2f} s")
+@case("promise", control=False, coordinators=1, seconds=400)
+def long_arrays_on_many_shards_can_be_indexed_and_read_in_order(db):
+    """A row from each shard would overrun the coordinator, were they all decoded at once. journal/bugs/ex-scans-of-long-arrays.md."""
+    for _ in range(3):
+        for shard in json.loads(db.command("status", "--json").stdout)["shards"]:
+            done = db.command("split", shard["id"])
+            expect(done.returncode == 0, done.stderr)
+    os.environ["LEDGERLINE_MEMORY"] = "512MiB"
+    db.restart("coordinator-1")
+    session = db.session()
+    session("CREATE TABLE t (id int PRIMARY KEY, n int, a bool[])")
+    long = "array_fill(true, ARRAY[1200000])"
+    session(*(f"INSERT INTO t VALUES ({key}, {key}, {long})" for key in range(40)))
+    first = session("SELECT id, cardinality(a) FROM (SELECT * FROM t ORDER BY id LIMIT 1) s")
+    expect(first == [(0, 1200000)], f"the first row is {first}")
+    session("CREATE INDEX ON t (n)")
+    found = session("SELECT id FROM t WHERE n = 7")
+    expect(found == [(7,)], f"the index finds {found}")

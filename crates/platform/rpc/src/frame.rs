@@ -61,6 +61,9 @@ impl<T: Serialize> Body for T {
     }
 }
 
+/// No body of this length takes long to decode.
+pub const MAX_CHEAP_BODY_BYTES: usize = 16 << 10;
+
 /// A body that another node encoded, to be passed on unread.
 pub struct Verbatim<'a>(pub &'a [u8]);
 

@@ -130,6 +130,17 @@ impl Link {
         async { replies::decode::<R>(reply.body().await) }
     }
 
+    /// A [call](Self::call) whose reply may be costly to decode. It is sent when first polled.
+    pub async fn call_costly<R: Request<Reply: Send>>(
+        &self,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Reply, CallError> {
+        let (caller, reply) = Recipient::future();
+        self.request::<R>(request, timeout, caller);
+        self.wire.decoder().decode::<R>(reply.body().await?).await
+    }
+
     /// Sends `request`, which must be encoded as an `R` is. Its reply goes to `replies`, with `tag`.
     pub fn post<R: Request>(
         &self,

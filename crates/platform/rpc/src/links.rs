@@ -10,6 +10,7 @@ use crate::detour::Detour;
 use crate::dialer::{Dialer, Dialing};
 use crate::pacer::Pacer;
 use crate::relay::{Hop, Lane, Relayed};
+use crate::replies::Decoder;
 use crate::switch::Uplink;
 use crate::wire::{Endpoint, Wire};
 use crate::{LatestGeneration, Link, Outages};
@@ -60,6 +61,7 @@ impl Links {
                 generation,
                 outages,
                 connection_failed: Rc::default(),
+                decoder: Decoder::new(host).into(),
             },
             uplink,
             pacer: Rc::default(),

@@ -4,10 +4,13 @@
 use std::marker::PhantomData;
 use std::rc::Rc;
 
-use base::{SharedCell, Signal, codec};
+use base::effort::{self, BUDGET, SLICE};
+use base::host::Pool;
+use base::{Host, SharedCell, Signal, codec};
 use bytes::Bytes;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 
+use crate::frame::MAX_CHEAP_BODY_BYTES;
 use crate::{CallError, Request};
 
 type Body = Result<Bytes, CallError>;
@@ -58,6 +61,53 @@ impl<R: Request> Replies<R> {
 
 pub fn decode<R: Request>(body: Body) -> Result<R::Reply, CallError> {
     codec::decode(&body?).map_err(|_| CallError::Malformed)
+}
+
+/// Decodes one thread's replies. One of a megabyte may hold an array that takes thirty once decoded,
+/// and every shard may send one at once. So costly ones are decoded off the thread, a few at a time.
+pub struct Decoder {
+    host: Host,
+    turns: Semaphore,
+}
+
+impl Decoder {
+    const MAX_AT_ONCE: usize = 2;
+
+    pub fn new(host: &Host) -> Self {
+        let (host, turns) = (host.clone(), Semaphore::new(Self::MAX_AT_ONCE));
+        Self { host, turns }
+    }
+
+    pub async fn decode<R: Request<Reply: Send>>(
+        &self,
+        body: Bytes,
+    ) -> Result<R::Reply, CallError> {
+        if body.len() <= MAX_CHEAP_BODY_BYTES {
+            return decode::<R>(Ok(body));
+        }
+        let job = move || decode::<R>(Ok(body.clone()));
+        if let Ok(reply) = effort::within(SLICE, &job) {
+            return reply;
+        }
+        Box::pin(self.run_costly(job)).await
+    }
+
+    async fn run_costly<T: Send + 'static>(
+        &self,
+        job: impl Fn() -> T + Clone + Send + 'static,
+    ) -> T {
+        let _turn = self.turns.acquire().await;
+        if let Ok(reply) = self
+            .host
+            .compute_in(Pool::Moderate, BUDGET, job.clone())
+            .await
+        {
+            return reply;
+        }
+        // Memory is short. The request has been carried out, so only its caller may give it up.
+        self.host.give_way().await;
+        job()
+    }
 }
 
 /// Where the reply to one call goes.

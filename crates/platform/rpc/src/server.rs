@@ -28,8 +28,6 @@ use crate::{CallError, Links, Message, Method, Request};
 
 /// The pause after a failure to accept, such as having no file descriptor left.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
-/// No body of this length takes long to decode.
-const MAX_CHEAP_BODY_BYTES: usize = 16 << 10;
 /// The bodies that wait to be decoded off the thread may take this many of the largest frames.
 const MAX_UNDECODED_FRAMES: usize = 2;
 
@@ -179,7 +177,7 @@ impl Server {
             let Some(caller) = caller else {
                 return Ok(());
             };
-            let decoded = match body.len() <= MAX_CHEAP_BODY_BYTES {
+            let decoded = match body.len() <= crate::frame::MAX_CHEAP_BODY_BYTES {
                 true => Ok(codec::decode(body)),
                 false => effort::within(SLICE, || codec::decode(body)),
             };

@@ -21,7 +21,7 @@ use crate::frame::{self, Body, CallId, Label, Parcels};
 use crate::outages::Outages;
 use crate::outbox::{Outbox, WIDE_BYTES};
 use crate::pacer::{OpenCall, Pacer};
-use crate::replies::{Recipient, Reply};
+use crate::replies::{Decoder, Recipient, Reply};
 use crate::{CallError, LatestGeneration, Method, Request};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -58,6 +58,7 @@ pub struct Endpoint {
     pub generation: LatestGeneration,
     pub outages: Outages,
     pub connection_failed: Rc<Signal>,
+    pub decoder: Rc<Decoder>,
 }
 
 impl Endpoint {
@@ -143,6 +144,10 @@ impl Terms {
 }
 
 impl Wire {
+    pub fn decoder(&self) -> &Decoder {
+        &self.0.endpoint.decoder
+    }
+
     pub fn new(
         endpoint: &Endpoint,
         to: &Address,

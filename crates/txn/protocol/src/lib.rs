@@ -47,7 +47,7 @@ pub const KEEP_ALIVE_EVERY: Duration = Duration::from_millis(200);
 
 /// One kind of request to a shard.
 pub trait Verb: Serialize + DeserializeOwned + 'static {
-    type Answer: Serialize + DeserializeOwned;
+    type Answer: Serialize + DeserializeOwned + Send;
     const METHOD: Method;
     /// After this long with no answer, the request is sent again.
     const TIMEOUT: Duration = Duration::from_secs(2);

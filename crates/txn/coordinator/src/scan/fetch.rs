@@ -5,14 +5,15 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use base::{KeySpan, LocalFuture, SharedCell, Slot, SlotRange};
+use base::{Host, KeySpan, LocalFuture, SharedCell, Slot, SlotRange};
 use futures_lite::future::or;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use protocol::{self, Page, PageEnd, Refusal, ToShard};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
-use types::{ColumnSet, Selected, SqlError};
+use types::{ColumnSet, Selected, SortKey, SqlError, row};
 
+use super::compact::Compacted;
 use super::sender::Sender;
 use super::size_bytes;
 use crate::coordinator::Shared;
@@ -45,6 +46,8 @@ pub struct Fetches {
     slots: SlotRange,
     /// Present if only these are to be read.
     pub pieces: Option<Pieces>,
+    /// Present if the rows will wait for those of other shards, to be put in this order.
+    pub merge_order: Option<Rc<[SortKey]>>,
     columns: ColumnSet,
     pending: FuturesUnordered<LocalFuture<'static, Result<(usize, Fetched), TxnError>>>,
     last_page_bytes: usize,
@@ -56,20 +59,46 @@ pub struct Fetches {
 pub struct Fetched {
     /// Of the rows that were certain, and then of any that were in doubt.
     pub selected: Vec<Selected>,
+    /// What has been taken out of its wide rows, by their places among all of its rows.
+    pub compacted: Vec<(usize, Compacted)>,
     pub rest: Option<Request>,
 }
 
 impl Fetched {
+    fn new(selected: Vec<Selected>, rest: Option<Request>) -> Self {
+        Self {
+            selected,
+            compacted: Vec::new(),
+            rest,
+        }
+    }
+
     /// What it needs of its scan's room. A wide row ends its page, so only the last is looked at.
     pub fn room_bytes(&self) -> u32 {
         let of_part = |selected: &Selected| match selected {
             Selected::Rows(rows) => size_bytes(&rows[rows.len().saturating_sub(1)..]),
             Selected::Groups(groups) => groups.size_bytes(),
         };
-        match self.selected.iter().map(of_part).sum() {
+        let compacted = self.compacted.iter().map(|(_, it)| it.size_bytes());
+        match self.selected.iter().map(of_part).chain(compacted).sum() {
             ..WIDE_BYTES => 0,
             bytes => bytes.min(MAX_WAITING_BYTES) as u32,
         }
+    }
+
+    async fn compact(&mut self, order: &[SortKey], host: &Host) -> Result<(), SqlError> {
+        let rows = self.selected.iter_mut().flat_map(|part| match part {
+            Selected::Rows(rows) => &mut rows[..],
+            Selected::Groups(_) => &mut [],
+        });
+        for (place, values) in rows.enumerate() {
+            if row::held_bytes(values) >= WIDE_BYTES
+                && let Some(taken) = Compacted::take_from(values, order, host).await?
+            {
+                self.compacted.push((place, taken));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -82,6 +111,7 @@ impl Fetches {
             meter: reader.meter.clone(),
             slots,
             pieces: None,
+            merge_order: None,
             columns,
             pending: FuturesUnordered::new(),
             last_page_bytes: 0,
@@ -111,7 +141,15 @@ impl Fetches {
                 request,
             )
         };
-        let fetch = within_room(self.room.clone(), read);
+        let (room, order) = (self.room.clone(), self.merge_order.clone());
+        let host = self.host().clone();
+        let fetch = async move {
+            let (mut fetched, room) = within_room(room, read).await?;
+            if let Some(order) = order.filter(|_| room.is_some()) {
+                fetched.compact(&order, &host).await?;
+            }
+            Ok::<_, TxnError>((fetched, room))
+        };
         let trip = self.meter.leave_for([route.shard]);
         self.shared.host.spawn(async move {
             let dropped = async {
@@ -140,6 +178,10 @@ impl Fetches {
             self.last_page_bytes = rows.len() * size_bytes(&rows[..rows.len().min(1)]);
         }
         Ok(next)
+    }
+
+    pub fn host(&self) -> &Host {
+        &self.shared.host
     }
 
     pub fn count(&self) -> usize {
@@ -257,7 +299,7 @@ async fn fetch(
     else {
         base::rare!("txn: a scan goes on in both halves of a shard");
         let (selected, rest) = (Vec::new(), Some(request));
-        return Ok(Fetched { selected, rest });
+        return Ok(Fetched::new(selected, rest));
     };
     let scan = &request.verb;
     let mut selected = vec![selected];
@@ -270,7 +312,7 @@ async fn fetch(
         request.verb.page_bytes = request.verb.page_bytes.saturating_mul(PAGE_GROWTH);
         rest = Some(request);
     }
-    Ok(Fetched { selected, rest })
+    Ok(Fetched::new(selected, rest))
 }
 
 /// What the selection makes of the rows that a shard could not judge.

@@ -2,6 +2,7 @@
 //!
 //! Only a page or two is read ahead at each shard, so a scan goes no faster than its reader.
 
+mod compact;
 mod fetch;
 mod sender;
 mod sorted;
@@ -74,6 +75,7 @@ impl Pages {
             scan.selection.columns_read(),
         );
         let mut merge = (scan.order == Order::Sorted).then(|| Merge::new(&scan.selection));
+        fetches.merge_order = (merge.as_ref().filter(|_| scan.slot.is_none())).map(Merge::order);
         fetches.pieces.clone_from(&pieces);
         let has_any = |route: &Route| {
             pieces

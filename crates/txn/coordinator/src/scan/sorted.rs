@@ -3,21 +3,39 @@
 //! Each shard gives its rows in order. So once every shard that has more to give has some waiting
 //! here, all up to the least of their last ones can go.
 
-use base::effort::memory;
-use types::{Output, Selected, Selection, SortKey, SqlError, Value, compare_rows};
+use std::collections::VecDeque;
+use std::rc::Rc;
 
+use base::Host;
+use base::effort::memory;
+use types::{Output, Selected, Selection, SortKey, SqlError, Value, compare_rows, row};
+
+use super::compact::Compacted;
 use super::fetch::{Fetched, Fetches, PAGE_GROWTH, Request, is_small};
-use super::size_bytes;
 use crate::TxnError;
 
-type Row = Vec<Value>;
+struct Row {
+    values: Vec<Value>,
+    /// What must be put back among its values before the reader has them.
+    compacted: Option<Box<Compacted>>,
+}
+
+fn size_bytes<'a>(rows: impl IntoIterator<Item = &'a Row>) -> usize {
+    let apart = |row: &Row| row.compacted.as_ref().map_or(0, |it| it.size_bytes());
+    (rows
+        .into_iter()
+        .map(|it| row::held_bytes(&it.values) + apart(it)))
+    .sum()
+}
 
 /// A lane reads on until it has this much waiting, so that shards with few matches all keep busy.
 const AHEAD_BYTES: usize = 512 << 10;
 
 pub struct Merge {
-    order: Vec<SortKey>,
+    order: Rc<[SortKey]>,
     lanes: Vec<Lane>,
+    /// Rows that have left their lanes, in order. The reader gets one compacted row at a time.
+    merged: VecDeque<Row>,
 }
 
 /// One shard's rows.
@@ -36,11 +54,19 @@ enum Rest {
 impl Merge {
     pub fn new(selection: &Selection) -> Self {
         let order = match &selection.output {
-            Output::Rows { order, .. } => order.clone(),
-            Output::Groups { .. } => Vec::new(),
+            Output::Rows { order, .. } => order[..].into(),
+            Output::Groups { .. } => Rc::default(),
         };
-        let lanes = Vec::new();
-        Self { order, lanes }
+        let (lanes, merged) = Default::default();
+        Self {
+            order,
+            lanes,
+            merged,
+        }
+    }
+
+    pub fn order(&self) -> Rc<[SortKey]> {
+        self.order.clone()
     }
 
     /// The number of a new lane, whose first page is about to be asked for.
@@ -54,22 +80,42 @@ impl Merge {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.lanes.iter().map(|lane| lane.waiting_bytes).sum()
+        self.lanes
+            .iter()
+            .map(|lane| lane.waiting_bytes)
+            .sum::<usize>()
+            + size_bytes(&self.merged)
     }
 
-    pub async fn next(&mut self, fetches: &mut Fetches) -> Result<Option<Vec<Row>>, TxnError> {
-        loop {
-            let rows = self.take_least();
-            let is_starved = rows.is_empty();
+    pub async fn next(
+        &mut self,
+        fetches: &mut Fetches,
+    ) -> Result<Option<Vec<Vec<Value>>>, TxnError> {
+        while self.merged.is_empty() {
+            self.merged = self.take_least().into();
+            let is_starved = self.merged.is_empty();
             (0..self.lanes.len()).for_each(|lane| self.read_on(lane, is_starved, fetches));
-            if !rows.is_empty() {
-                return Ok(Some(rows));
+            if !is_starved {
+                break;
             }
             match fetches.next().await? {
                 Some((lane, fetched)) => self.absorb(lane, fetched)?,
                 None => return Ok(None),
             }
         }
+        Ok(Some(self.take_merged(fetches.host()).await?))
+    }
+
+    /// The first row, and all that follow it up to a compacted one.
+    async fn take_merged(&mut self, host: &Host) -> Result<Vec<Vec<Value>>, SqlError> {
+        let first = &mut self.merged[0];
+        if let Some(compacted) = &first.compacted {
+            Box::pin(compacted.put_back(&mut first.values, host)).await?;
+            first.compacted = None;
+        }
+        let whole = self.merged.iter().take_while(|it| it.compacted.is_none());
+        let count = whole.count();
+        Ok(self.merged.drain(..count).map(|it| it.values).collect())
     }
 
     fn read_on(&mut self, number: usize, is_starved: bool, fetches: &mut Fetches) {
@@ -96,22 +142,32 @@ impl Merge {
         }
         let (lane, has_in_doubt_rows) = (&mut self.lanes[lane], fetched.selected.len() > 1);
         lane.rest = fetched.rest.map_or(Rest::Nothing, Rest::NotAskedFor);
+        let first = lane.waiting.len();
         for selected in fetched.selected {
             let Selected::Rows(rows) = selected else {
                 return Err(SqlError::internal("a shard sent groups in place of rows"));
             };
-            lane.waiting_bytes += size_bytes(&rows);
-            lane.waiting.extend(rows);
+            let whole = |values| Row {
+                values,
+                compacted: None,
+            };
+            lane.waiting.extend(rows.into_iter().map(whole));
         }
+        for (place, compacted) in fetched.compacted {
+            lane.waiting[first + place].compacted = Some(compacted.into());
+        }
+        lane.waiting_bytes += size_bytes(&lane.waiting[first..]);
         if has_in_doubt_rows {
-            (lane.waiting).sort_by(|left, right| compare_rows(&self.order, left, right));
+            (lane.waiting)
+                .sort_by(|left, right| compare_rows(&self.order, &left.values, &right.values));
         }
         Ok(())
     }
 
     /// The rows that nothing still to come can precede.
     fn take_least(&mut self) -> Vec<Row> {
-        let compare = |left: &Row, right: &Row| compare_rows(&self.order, left, right);
+        let compare =
+            |left: &Row, right: &Row| compare_rows(&self.order, &left.values, &right.values);
         let unfinished = (self.lanes.iter()).filter(|lane| !matches!(lane.rest, Rest::Nothing));
         let Some(lasts) = unfinished
             .map(|it| it.waiting.last())
@@ -120,7 +176,10 @@ impl Merge {
             return Vec::new();
         };
         let bound = (lasts.into_iter()).min_by(|left, right| compare(left, right));
-        let bound = bound.cloned();
+        let bound = bound.map(|it| Row {
+            values: it.values.clone(),
+            compacted: None,
+        });
         let is_within = |row: &Row| bound.as_ref().is_none_or(|it| compare(row, it).is_le());
         let mut rows = Vec::new();
         for lane in &mut self.lanes {

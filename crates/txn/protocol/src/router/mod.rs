@@ -138,7 +138,7 @@ impl Router {
                 Box::pin(way.await_room()).await;
             }
             let copy = revised.as_deref().unwrap_or(request);
-            let reply = way.call(copy, V::TIMEOUT).await;
+            let reply = way.call_costly(copy, V::TIMEOUT).await;
             let is_unserved = matches!(
                 reply,
                 Ok(Err(Refusal::NotLeader(_))) | Err(CallError::Unreachable | CallError::Silent)

@@ -15,7 +15,7 @@ Of a write's authority it keeps what was needed, and no catalog (`schema/src/per
 A cursor's rows may name any object, so it still keeps its catalog. Its session is charged for the definitions that this does not share with the catalog of the open cursor before it
 (`sql/src/session/cursors.rs`). Cursors of one catalog, as in a dump, are charged nothing for it.
 
-Some things are still seen only by the [watch on the whole process](../../docs/reference/limits.md): the catalog of a session's oldest cursor, and the single tables and views that its deferred checks and its writes name. That is [still open](ex-old-definitions-that-are-not-counted.md).
+Some things were then still seen only by the [watch on the whole process](../../docs/reference/limits.md): the catalog of a session's oldest cursor, and the single tables and views that its deferred checks and its writes name. That has [since been mended](ex-old-definitions-that-are-not-counted.md).
 
 **Test.** `greedy::an_open_transaction_keeps_no_catalog_for_what_it_has_read_or_written` and `greedy::cursors_are_charged_for_the_definitions_that_they_do_not_share`.
 

@@ -1,4 +1,4 @@
-"""Memory that is not counted (promise 11). journal/bugs/ex-old-definitions-that-are-not-counted.md."""
+"""Old definitions are counted, and bounded (promise 11). journal/bugs/ex-old-definitions-that-are-not-counted.md."""
 
 import os
 import re
@@ -34,3 +34,29 @@ def the_catalogs_of_many_sessions_cursors_are_counted(db):
             return
         growth = resident_mib() - before
         expect(growth < SPARE_MIB, f"{len(readers)} cursors kept {growth} MiB, and none was refused")
+
+
+@case("promise", control=False, coordinators=1, seconds=300)
+def keepers_of_old_definitions_are_refused_while_others_have_room(db):
+    """By a cursor or by a write. Changes that nobody keeps cost nothing, however many they are."""
+    os.environ["LEDGERLINE_MEMORY"] = f"{MEMORY_MIB}MiB"
+    db.restart("coordinator-1")
+    migrator, tables = db.session(), [f"broad{it}" for it in range(10)]
+    migrator(*(f"CREATE TABLE {table} ({', '.join(f'c{it} int' for it in range(1500))})" for table in tables))
+    migrator("CREATE TABLE narrow (n int)")
+    keepers, keep = [], ["BEGIN", "DECLARE c CURSOR FOR SELECT 1"]
+    for version in range(40):
+        migrator(*(f"ALTER TABLE {table} ALTER c0 SET DEFAULT {version}" for table in tables))
+        keepers.append(db.session())
+        if error := keepers[-1].error(*keep):
+            break
+    expect(error == "53200" and len(keepers) > 5, f"keeper {len(keepers)} got {error}")
+    error = db.session().error("BEGIN", "INSERT INTO broad0 (c1) VALUES (1)")
+    expect(error == "53200", f"a block that writes a broad table got {error}")
+    error = migrator.error("BEGIN", "INSERT INTO narrow SELECT cardinality(array_agg(g)) FROM generate_series(1, 200000) g", "COMMIT")
+    expect(error is None, f"a bystander got {error}")
+    for keeper in keepers:
+        keeper("ROLLBACK")
+    for version in range(len(keepers) + 2):
+        migrator(*(f"ALTER TABLE {table} ALTER c1 SET DEFAULT {version}" for table in tables))
+        migrator(*keep, "COMMIT")

@@ -1,5 +1,6 @@
 //! A node's whole view of the world, apart from its disk: real in production, seeded in tests.
 
+use std::cell::Cell;
 use std::fmt::Display;
 use std::pin::Pin;
 use std::rc::Rc;
@@ -8,7 +9,7 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use futures_lite::future;
-use tokio::sync::{Mutex, OwnedMutexGuard, oneshot};
+use tokio::sync::{Mutex, OwnedMutexGuard, Semaphore, oneshot};
 
 use crate::effort::{self, Fault, memory};
 use crate::network::Network;
@@ -87,17 +88,29 @@ pub struct TimedOut;
 pub struct Host(Rc<dyn World>, Rc<Queues>);
 
 /// Each is first come, first served.
-#[derive(Default)]
 struct Queues {
     /// Where tasks that have had a slice of effort wait for their next.
     slices: Mutex<()>,
     /// Where those wait whose jobs must [run alone](effort::elsewhere_alone).
     alone: Arc<Mutex<()>>,
+    /// Where those wait whose stacks are deep.
+    deep: Semaphore,
+    /// How many contained tasks have used much of a slice in this turn.
+    spent_slices: Cell<usize>,
 }
+
+/// A turn is crowded once so many contained tasks have used much of a slice in it.
+const CROWD: usize = 16;
 
 impl Host {
     pub fn new(world: Rc<dyn World>) -> Self {
-        Self(world, Rc::default())
+        let queues = Queues {
+            slices: Mutex::default(),
+            alone: Arc::default(),
+            deep: Semaphore::new(effort::DEEP_TURNS),
+            spent_slices: Cell::new(0),
+        };
+        Self(world, queues.into())
     }
 
     pub fn now(&self) -> Instant {
@@ -164,6 +177,35 @@ impl Host {
     pub async fn give_way(&self) {
         let _first_in_line = self.1.slices.lock().await;
         self.end_of_turn(Phase::Send).await;
+    }
+
+    /// The same, for a task that counts towards a [crowd](Self::is_crowded) until this turn ends.
+    pub(crate) async fn give_way_in_a_crowd(&self) {
+        self.note_spent_slice();
+        self.give_way().await;
+        self.1.spent_slices.set(0);
+    }
+
+    pub(crate) fn note_spent_slice(&self) {
+        self.1.spent_slices.update(|count| count + 1);
+        if self.1.spent_slices.get() == CROWD {
+            // They may all be cancelled before any has another slice.
+            let host = self.clone();
+            self.spawn(async move {
+                host.end_of_turn(Phase::Send).await;
+                host.1.spent_slices.set(0);
+            });
+        }
+    }
+
+    /// Whether this turn is long already. A task's first slice waits in no queue, and hundreds of
+    /// costly statements may arrive at once.
+    pub fn is_crowded(&self) -> bool {
+        self.1.spent_slices.get() >= CROWD
+    }
+
+    pub(crate) fn deep_turns(&self) -> &Semaphore {
+        &self.1.deep
     }
 
     pub(crate) async fn await_turn_alone(&self) -> OwnedMutexGuard<()> {

@@ -1,7 +1,8 @@
 //! The things that are stored, and changed, as a whole.
 
+use std::any::Any;
 use std::fmt;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use base::TableId;
 use serde::{Deserialize, Serialize};
@@ -138,19 +139,24 @@ impl Object {
 
     /// The same for two only if they share their memory.
     pub fn address(&self) -> usize {
+        self.watch().as_ptr().addr()
+    }
+
+    /// Tells whether anything still keeps this version in memory.
+    pub fn watch(&self) -> Weak<dyn Any> {
         match self {
-            Self::Database(it) => Rc::as_ptr(it).addr(),
-            Self::Role(it) => Rc::as_ptr(it).addr(),
-            Self::Setting(it) => Rc::as_ptr(it).addr(),
-            Self::DefaultAcl(it) => Rc::as_ptr(it).addr(),
-            Self::Schema(it) => Rc::as_ptr(it).addr(),
-            Self::Extension(it) => Rc::as_ptr(it).addr(),
-            Self::Publication(it) => Rc::as_ptr(it).addr(),
-            Self::Table(it) => Rc::as_ptr(it).addr(),
-            Self::View(it) => Rc::as_ptr(it).addr(),
-            Self::Sequence(it) => Rc::as_ptr(it).addr(),
-            Self::Routine(it) => Rc::as_ptr(it).addr(),
-            Self::UserType(it) => Rc::as_ptr(it).addr(),
+            Self::Database(it) => Rc::<Database>::downgrade(it),
+            Self::Role(it) => Rc::<Role>::downgrade(it),
+            Self::Setting(it) => Rc::<Setting>::downgrade(it),
+            Self::DefaultAcl(it) => Rc::<DefaultAcl>::downgrade(it),
+            Self::Schema(it) => Rc::<Schema>::downgrade(it),
+            Self::Extension(it) => Rc::<Extension>::downgrade(it),
+            Self::Publication(it) => Rc::<Publication>::downgrade(it),
+            Self::Table(it) => Rc::<Table>::downgrade(it),
+            Self::View(it) => Rc::<View>::downgrade(it),
+            Self::Sequence(it) => Rc::<Sequence>::downgrade(it),
+            Self::Routine(it) => Rc::<Routine>::downgrade(it),
+            Self::UserType(it) => Rc::<UserType>::downgrade(it),
         }
     }
 

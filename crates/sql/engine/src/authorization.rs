@@ -57,6 +57,14 @@ impl Clearance {
         (self.judge, self.past) = (None, None);
     }
 
+    /// For a session that is between transactions, and may stay so through any number of migrations.
+    pub fn forget_catalogs(&mut self) {
+        self.forget_judge();
+        if self.renewed.is_some() {
+            self.expire();
+        }
+    }
+
     /// Has the next statement renew the lease.
     pub fn expire(&mut self) {
         (self.confirmed_at, self.renewed) = (None, None);

@@ -30,6 +30,8 @@ use planner::{Plan, Root, plan};
 /// A longer text is mostly data. It seldom comes twice, so it is not cached, and parsing it could
 /// hold up every other connection, so that is done on another thread.
 const MAX_SHORT_TEXT_BYTES: usize = 8 << 10;
+/// A text of this length is parsed at once, however many costly statements have come with it.
+const MAX_CHEAP_TEXT_BYTES: usize = 512;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -94,7 +96,7 @@ impl Engine {
                     host,
                     &coordinator,
                     &placement,
-                    &settings,
+                    (&settings, &memory),
                     first_locale,
                     Executor::interpreter(itself.clone()),
                 ),
@@ -121,12 +123,20 @@ impl Engine {
         text: &str,
         declared: &[Option<Type>],
     ) -> Result<Rc<[Rc<Prepared>]>, SqlError> {
+        self.await_turn_to_parse(text).await;
         if text.len() <= MAX_SHORT_TEXT_BYTES
             && let Some(script) = self.statements.borrow_mut().prepare(text, declared)
         {
             return script;
         }
         Box::pin(self.prepare_long(text.into(), declared)).await
+    }
+
+    /// The parser cannot pause, so in a crowd it gives way beforehand.
+    async fn await_turn_to_parse(&self, text: &str) {
+        if text.len() > MAX_CHEAP_TEXT_BYTES && self.host.is_crowded() {
+            Box::pin(self.host.give_way()).await;
+        }
     }
 
     /// The same, if they have been parsed lately.
@@ -180,6 +190,7 @@ impl Engine {
 
     /// The statements of a simple query, with their literals lifted out if that can be done.
     pub async fn prepare_simple(&self, text: &str) -> Result<Rc<[SimpleStatement]>, SqlError> {
+        self.await_turn_to_parse(text).await;
         if let Some(statements) = self.lifted(text, StatementCache::prepare_lifted) {
             return Ok(statements);
         }

@@ -16,23 +16,27 @@ use std::ptr::NonNull;
 use std::rc::Rc;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Wake, Waker};
+use std::time::Duration;
 
-use corosensei::stack::{DefaultStack, Stack};
+use corosensei::stack::{DefaultStack, Stack as _};
 use corosensei::{Coroutine, CoroutineResult, Yielder};
 use tokio::sync::Notify;
 
 use super::shared::is_any_borrowed;
-use super::{BOUNDARY, BUDGET, Boundary, Fault, SLICE, is_slice_spent, spend, start_slice, within};
+use super::slice::shorten_slice;
+use super::stack::{DEEP_BYTES, DeepTurn, SPARE_BYTES, Stack};
+use super::{
+    BOUNDARY, BUDGET, Boundary, Effort, Fault, SLICE, is_slice_spent, memory, spend, start_slice,
+    within,
+};
 use crate::{Host, LocalFuture};
 
-/// Only the pages that are touched cost memory.
-const STACK_BYTES: usize = 64 << 20;
-/// What is kept free for recursion that never pauses, such as cloning or dropping a tree.
-const SPARE_STACK_BYTES: usize = 32 << 20;
-const MAX_IDLE_STACKS: usize = 4;
+/// How often work that must not be dropped asks again for a stack that the system has refused.
+const STACK_RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 thread_local! {
-    static IDLE_STACKS: RefCell<Vec<DefaultStack>> = const { RefCell::new(Vec::new()) };
+    /// The most stack that the running fiber has had in use at a pause, since it was last resumed.
+    static DEPTH_BYTES: Cell<usize> = const { Cell::new(0) };
     static LIVE: Cell<isize> = const { Cell::new(0) };
 }
 
@@ -48,6 +52,7 @@ type Wait = Box<dyn FnOnce(Host) -> LocalFuture<'static, ()>>;
 #[derive(Clone, Copy)]
 pub(super) struct Handle {
     yielder: NonNull<Yielder<(), Wait>>,
+    base_address: usize,
     /// The stack is too deep once it has grown down past this address.
     lowest_address: usize,
 }
@@ -91,7 +96,13 @@ pub fn pause() {
         return;
     };
     let on_the_stack = 0_u8;
-    if (&raw const on_the_stack).addr() < fiber.lowest_address {
+    let address = (&raw const on_the_stack).addr();
+    DEPTH_BYTES.set(
+        DEPTH_BYTES
+            .get()
+            .max(fiber.base_address.saturating_sub(address)),
+    );
+    if address < fiber.lowest_address {
         Fault::TooDeep.raise();
     }
     if is_slice_spent() {
@@ -119,7 +130,7 @@ pub fn on_thread_stack<T>(work: impl FnOnce() -> T + Send) -> T {
 #[cold]
 fn give_way(fiber: Handle) {
     fiber.suspend(Box::new(|host| {
-        Box::pin(async move { host.give_way().await })
+        Box::pin(async move { host.give_way_in_a_crowd().await })
     }));
 }
 
@@ -214,18 +225,50 @@ fn await_job<T: Send + 'static>(
 pub(super) async fn contain<T>(
     host: &Host,
     mut work: Pin<&mut impl Future<Output = T>>,
+    is_shielded: impl Fn() -> bool,
 ) -> Result<T, Fault> {
+    // A poll goes straight back down to where the last one ended.
+    let (mut turn, mut was_deep) = (DeepTurn::default(), false);
     loop {
+        if was_deep {
+            Box::pin(turn.take(host)).await;
+        }
+        let Some(stack) = Stack::take() else {
+            if !is_shielded() {
+                return Err(Fault::OutOfMemory);
+            }
+            host.sleep(STACK_RETRY_PAUSE).await;
+            continue;
+        };
+        if host.is_crowded() {
+            shorten_slice();
+        }
         let waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let (mut outcome, mut was_suspended) = (Ok(Poll::Pending), false);
-        let mut fiber = Fiber::new(|boundary| {
+        let mut fiber = Fiber::new(stack, |boundary| {
             outcome = boundary.enclose(|| work.as_mut().poll(&mut Context::from_waker(&waker)));
         });
+        let effort = Effort::from_now();
         while let Some(wait) = fiber.resume() {
             was_suspended = true;
-            wait(host.clone()).await;
+            if fiber.depth_bytes >= DEEP_BYTES {
+                if !is_shielded() {
+                    memory::afford_unseen(fiber.depth_bytes)?;
+                }
+                Box::pin(turn.take(host)).await;
+                Box::pin(turn.hold_through(host, wait(host.clone()))).await;
+            } else {
+                wait(host.clone()).await;
+            }
+        }
+        if !was_suspended && effort.spent() >= SLICE / 4 {
+            host.note_spent_slice();
+        }
+        if fiber.depth_bytes > 0 {
+            was_deep = fiber.depth_bytes >= DEEP_BYTES;
         }
         drop(fiber);
+        turn.give_up();
         match outcome? {
             Poll::Ready(output) => return Ok(output),
             // A wake that was meant for `work` may have come, and gone unheeded, meanwhile.
@@ -247,20 +290,22 @@ fn until_woken() -> impl Future<Output = ()> {
 struct Fiber<'a> {
     /// Absent only while the fiber is being dropped.
     coroutine: Option<Coroutine<(), Wait, (), DefaultStack>>,
+    /// The most stack that it has had in use at a pause.
+    depth_bytes: usize,
+    had_large_stack: bool,
     borrows: PhantomData<&'a mut ()>,
 }
 
 impl<'a> Fiber<'a> {
     #[expect(unsafe_code, reason = "the function borrows from its caller")]
-    fn new(function: impl FnOnce(Boundary) + 'a) -> Self {
-        let stack = IDLE_STACKS.with_borrow_mut(Vec::pop).unwrap_or_else(|| {
-            DefaultStack::new(STACK_BYTES).expect("there is address space for a stack")
-        });
+    fn new(Stack { pages, is_large }: Stack, function: impl FnOnce(Boundary) + 'a) -> Self {
         LIVE.set(LIVE.get() + 1);
-        let lowest_address = stack.limit().get() + SPARE_STACK_BYTES;
+        let (base_address, lowest_address) =
+            (pages.base().get(), pages.limit().get() + SPARE_BYTES);
         let run = move |yielder: &Yielder<(), Wait>, ()| {
             let handle = Handle {
                 yielder: yielder.into(),
+                base_address,
                 lowest_address,
             };
             function(Boundary {
@@ -270,15 +315,19 @@ impl<'a> Fiber<'a> {
         };
         Self {
             // SAFETY: The coroutine runs only in `resume` and `drop`, so only within `'a`.
-            coroutine: Some(unsafe { Coroutine::with_stack_unchecked(stack, run) }),
+            coroutine: Some(unsafe { Coroutine::with_stack_unchecked(pages, run) }),
+            depth_bytes: 0,
+            had_large_stack: is_large,
             borrows: PhantomData,
         }
     }
 
     /// Runs the function until it must wait. `None` means that it has returned.
     fn resume(&mut self) -> Option<Wait> {
-        let outer = BOUNDARY.get();
-        let step = self.coroutine.as_mut()?.resume(());
+        let coroutine = self.coroutine.as_mut()?;
+        let (outer, outer_bytes) = (BOUNDARY.get(), DEPTH_BYTES.replace(0));
+        let step = coroutine.resume(());
+        self.depth_bytes = self.depth_bytes.max(DEPTH_BYTES.replace(outer_bytes));
         BOUNDARY.set(outer);
         match step {
             CoroutineResult::Yield(wait) => Some(wait),
@@ -296,12 +345,8 @@ impl Drop for Fiber<'_> {
         coroutine.force_unwind();
         BOUNDARY.set(outer);
         LIVE.set(LIVE.get() - 1);
-        let stack = coroutine.into_stack();
-        let _thread_is_ending = IDLE_STACKS.try_with(|idle| {
-            let mut idle = idle.borrow_mut();
-            if idle.len() < MAX_IDLE_STACKS {
-                idle.push(stack);
-            }
-        });
+        let pages = coroutine.into_stack();
+        let is_large = self.had_large_stack || self.depth_bytes >= DEEP_BYTES;
+        Stack { pages, is_large }.give_back();
     }
 }

@@ -108,6 +108,12 @@ pub fn afford(bytes: usize) -> Result<(), Fault> {
     check(|allowance| bytes as i64 > allowance)
 }
 
+/// The same, for memory that the allocator has not seen, and that has so prompted no look.
+pub(super) fn afford_unseen(bytes: usize) -> Result<(), Fault> {
+    look();
+    check(|allowance| bytes as i64 > allowance)
+}
+
 /// An old look may let work go on, but only a fresh one stops it.
 fn check(exceeds: impl Fn(i64) -> bool) -> Result<(), Fault> {
     match allowance().is_some_and(&exceeds) && look().is_some_and(&exceeds) {

@@ -22,6 +22,7 @@ mod fiber;
 pub mod memory;
 mod shared;
 mod slice;
+mod stack;
 
 use std::any::Any;
 use std::cell::{Cell, RefCell};
@@ -36,6 +37,7 @@ pub use fiber::{
 };
 pub use shared::{Borrowed, SharedCell};
 pub use slice::{is_slice_spent, start_slice, time_slices};
+pub(crate) use stack::DEEP_TURNS;
 
 /// About a millisecond: what one task may spend before others get the thread.
 pub const SLICE: u64 = 1 << 20;
@@ -236,7 +238,7 @@ pub(crate) async fn contain<T>(
     work: impl Future<Output = T>,
     is_shielded: impl Fn() -> bool,
 ) -> Result<T, Fault> {
-    memory::bounded(fiber::contain(host, pin!(work)), is_shielded).await
+    memory::bounded(fiber::contain(host, pin!(work), &is_shielded), &is_shielded).await
 }
 
 /// Whether a panic of the running code will be caught at a boundary.

@@ -10,6 +10,9 @@ const EFFORT_BETWEEN_LOOKS: u64 = 1 << 13;
 /// Twice what a slice should take.
 const MAX_SLICE_TIME: Duration = Duration::from_millis(2);
 
+/// What a statement may spend before it gives way, in a turn that costly ones have crowded.
+const SHORT_SLICE: u64 = SLICE / 8;
+
 /// Gives the time since any fixed moment.
 type Clock = fn() -> Duration;
 
@@ -34,6 +37,13 @@ pub fn start_slice() {
     END.set(SPENT.get() + SLICE);
     NEXT_LOOK.set(SPENT.get() + EFFORT_BETWEEN_LOOKS);
     FIRST_LOOK.set(None);
+}
+
+/// Leaves the running task only enough of its slice for an ordinary statement.
+#[cold]
+pub(super) fn shorten_slice() {
+    END.set(END.get().min(SPENT.get() + SHORT_SLICE));
+    NEXT_LOOK.set(NEXT_LOOK.get().min(END.get()));
 }
 
 /// Whether the running task should now [give way](crate::Host::give_way).

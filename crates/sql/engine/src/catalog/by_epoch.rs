@@ -25,6 +25,10 @@ impl<T> ByEpoch<T> {
             .map(|entry| &entry.1)
     }
 
+    pub fn latest(&self) -> Option<CatalogEpoch> {
+        self.entries.iter().map(|entry| entry.0).max()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }

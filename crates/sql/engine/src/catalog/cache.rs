@@ -13,14 +13,17 @@ use types::{Locale, SqlError, SqlState};
 
 use super::load::Loaded;
 use super::oids::Oids;
+use super::outdated::Outdated;
 use super::premises::Sessions;
 use super::stored::CLUSTER;
 use super::{ByEpoch, snapshot_epoch};
 use crate::prepared::Plans;
-use crate::{Failure, Settings};
+use crate::{Failure, Memory, Settings};
 
 /// A database is idle if nobody has asked for its catalog in this long.
 const IDLE_AFTER: Duration = Duration::from_secs(5);
+/// Earlier epochs stay cached only while outdated definitions take less than this part of their bound.
+const SHARE_FOR_EARLIER_EPOCHS: usize = 8;
 
 /// What one thread of a coordinator knows of all the catalogs.
 #[derive(Clone)]
@@ -41,6 +44,7 @@ pub struct Catalogs {
     /// Of every statement that has any.
     plans: Rc<SharedCell<Vec<Weak<SharedCell<Plans>>>>>,
     is_shedding: Rc<Cell<bool>>,
+    outdated: Rc<Outdated>,
 }
 
 #[derive(Default)]
@@ -52,6 +56,14 @@ struct Cached {
 }
 
 impl Cached {
+    /// Keeps the latest, the one that was loaded last, and any that is being loaded.
+    fn forget_earlier_epochs(&mut self) {
+        let (latest, last) = (self.epochs.latest(), self.last.as_ref());
+        let is_last =
+            |catalog: &Rc<Catalog>| last.is_some_and(|it| Rc::ptr_eq(&it.catalog, catalog));
+        (self.epochs).retain(|epoch, it| Some(epoch) == latest || it.get().is_none_or(is_last));
+    }
+
     fn weight_bytes(&self) -> usize {
         (self.last.as_ref()).map_or(0, |it| it.catalog.weight_bytes())
     }
@@ -62,7 +74,7 @@ impl Catalogs {
         host: &Host,
         coordinator: &Coordinator,
         placement: &placement::Client,
-        settings: &Settings,
+        (settings, memory): (&Settings, &Memory),
         first_locale: Locale,
         interpreter: catalog::Interpreter,
     ) -> Self {
@@ -81,6 +93,7 @@ impl Catalogs {
             databases: Rc::default(),
             plans: Rc::default(),
             is_shedding: Rc::default(),
+            outdated: Outdated::new(host, memory).into(),
         };
         if placement.map().cluster_version() < base::ClusterVersion::V7 {
             host.spawn(catalogs.clone().adopt_older_slots());
@@ -114,10 +127,22 @@ impl Catalogs {
 
     /// Makes up for a catalog that has just been loaded.
     fn make_room(&self) {
+        if self
+            .outdated
+            .exceed(self.max_weight_bytes / SHARE_FOR_EARLIER_EPOCHS)
+        {
+            (self.databases.borrow_mut().values_mut()).for_each(Cached::forget_earlier_epochs);
+        }
         self.forget_stale_plans();
         if self.are_too_heavy() && !self.is_shedding.replace(true) {
             self.host.spawn(self.clone().shed_idle_databases());
         }
+    }
+
+    /// For a statement after which its session would keep large definitions, whatever becomes of them.
+    /// One catalog alone, however old, never fails another session so.
+    pub fn check_room_to_keep(&self) -> Result<(), SqlError> {
+        self.outdated.check(self.max_weight_bytes)
     }
 
     /// Each database's definitions have a bound, but there may be any number of databases.
@@ -136,14 +161,17 @@ impl Catalogs {
                 .map(|(oid, it)| (it.weight_bytes(), *oid))
                 .max();
             if let Some((_, oid)) = heaviest {
-                self.databases.borrow_mut().remove(&oid);
+                let shed = self.databases.borrow_mut().remove(&oid);
+                if let Some(last) = shed.and_then(|it| it.last) {
+                    self.outdated.note_all(&last.catalog, None);
+                }
                 self.forget_stale_plans();
             }
         }
         self.is_shedding.set(false);
     }
 
-    /// A plan keeps the whole of the catalog from which it was made, and nobody counts that.
+    /// A plan keeps the whole of the catalog from which it was made.
     fn forget_stale_plans(&self) {
         let databases = self.databases.borrow();
         let is_cached = |database, epoch| {
@@ -164,7 +192,10 @@ impl Catalogs {
         txn: &Transaction,
     ) -> Result<Rc<Catalog>, Failure> {
         let Some(epoch) = snapshot_epoch(txn) else {
-            return Ok(self.load(database, txn).await?.catalog);
+            let (base, Loaded { catalog, .. }, changed) = self.load(database, txn).await?;
+            self.outdated
+                .note(&catalog, Some(&base), changed.into_iter());
+            return Ok(catalog);
         };
         let place = {
             let mut databases = self.databases.borrow_mut();
@@ -173,15 +204,26 @@ impl Catalogs {
             cached.epochs.get_or_insert_with(epoch, Rc::default).clone()
         };
         let load = || async {
-            let loaded = self.load(database, txn).await?;
+            let (base, loaded, changed) = self.load(database, txn).await?;
             let catalog = loaded.catalog.clone();
             let exists = |oid: Oid| {
                 [database, CLUSTER].contains(&oid) || catalog.cluster().database(oid).is_some()
             };
             let mut databases = self.databases.borrow_mut();
             databases.retain(|oid, _| exists(*oid));
-            databases.entry(database).or_default().last = Some(loaded);
+            let replaced = databases.entry(database).or_default().last.replace(loaded);
             drop(databases);
+            match replaced
+                .map(|it| it.catalog)
+                .filter(|it| !Rc::ptr_eq(it, &base))
+            {
+                // Another load has ended meanwhile.
+                Some(other) => self.outdated.note_all(&other, Some(&catalog)),
+                None => self
+                    .outdated
+                    .note(&base, Some(&catalog), changed.into_iter()),
+            }
+            drop(base);
             self.make_room();
             Ok(catalog)
         };
@@ -249,11 +291,18 @@ impl Catalogs {
         (u128::from(self.host.random()) << 64 | u128::from(self.host.random())).to_be_bytes()
     }
 
-    async fn load(&self, database: Oid, txn: &Transaction) -> Result<Loaded, Failure> {
+    /// Gives the catalog that it started from, the new one, and the objects in which they differ.
+    async fn load(
+        &self,
+        database: Oid,
+        txn: &Transaction,
+    ) -> Result<(Rc<Catalog>, Loaded, Vec<Oid>), Failure> {
         let last = (self.databases.borrow().get(&database)).and_then(|it| it.last.clone());
         let last =
             last.unwrap_or_else(|| Loaded::empty(database, self.first_locale, &self.interpreter));
+        let base = last.catalog.clone();
         // Boxed, so that its size is not paid by every statement's future.
-        Box::pin(last.move_to(&txn.reader().detached())).await
+        let (loaded, changed) = Box::pin(last.move_to(&txn.reader().detached())).await?;
+        Ok((base, loaded, changed))
     }
 }

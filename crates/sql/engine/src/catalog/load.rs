@@ -40,8 +40,8 @@ impl Loaded {
         }
     }
 
-    /// The same database's catalog at another moment, earlier or later.
-    pub async fn move_to(mut self, reader: &Reader) -> Result<Self, Failure> {
+    /// The same database's catalog at another moment, earlier or later, and the objects that differ.
+    pub async fn move_to(mut self, reader: &Reader) -> Result<(Self, Vec<Oid>), Failure> {
         let database = self.catalog.database();
         let rows = reader.get(&[CLUSTER, database].map(News::key)).await?;
         let (shared, own) = (
@@ -59,6 +59,7 @@ impl Loaded {
         changed.sort();
         changed.dedup();
         let keys: Vec<Key> = changed.iter().map(|entry| entry.key()).collect();
+        let oids = changed.iter().map(|entry| entry.oid).collect();
         for (entry, row) in changed.into_iter().zip(reader.get(&keys).await?) {
             let catalog = Rc::make_mut(&mut self.catalog);
             match &row {
@@ -86,7 +87,7 @@ impl Loaded {
                 None => catalog.remove(entry.oid),
             }
         }
-        Ok(self)
+        Ok((self, oids))
     }
 
     /// Finds the rows that differ by listing them all.

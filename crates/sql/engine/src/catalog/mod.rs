@@ -33,6 +33,7 @@ mod logging;
 mod news;
 mod occupancy;
 mod oids;
+mod outdated;
 mod premises;
 mod rows;
 mod sponsor;

@@ -91,6 +91,16 @@ impl Executor {
         }
         let path = session_state.variables.search_path().into();
         if !plan.written.is_empty() {
+            if session_state.is_in_block
+                && let Err(refusal) = catalogs.check_room_to_keep()
+                && let weights = plan
+                    .written
+                    .iter()
+                    .map(|it| plan.permit.catalog().weight_of(it.oid))
+                && weights.sum::<usize>() > crate::Memory::FREE_BYTES
+            {
+                return Err(refusal.into());
+            }
             draft.borrow_mut().rely_on(&plan.permit);
             for permit in session_state.calls.permits(plan.permit.catalog()) {
                 draft.borrow_mut().rely_on(&permit);

@@ -78,6 +78,9 @@ impl Session {
     }
 
     pub fn note_batch_ended(&self) {
+        if self.block() == Block::Idle && self.transaction.is_none() {
+            self.session_state.clearance.borrow_mut().forget_catalogs();
+        }
         self.activity().end_batch(match self.block() {
             Block::Idle => State::Idle,
             Block::Implicit => State::Active,

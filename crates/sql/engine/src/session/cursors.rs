@@ -207,6 +207,8 @@ impl Session {
             let open = (self.session_state.declared.iter()).filter(|it| it.strong_count() > 0);
             let bytes = Cursor::UNCOUNTED_BYTES;
             self.engine.memory().check(bytes, open.count() * bytes)?;
+        } else if self.state.block == Block::Explicit {
+            self.engine.executor().catalogs.check_room_to_keep()?;
         }
         self.ready_to_open(prepared).await?;
         (self.open_with_restarts((prepared, origin), parameters, declare)).await

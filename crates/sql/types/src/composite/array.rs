@@ -147,6 +147,34 @@ impl Array {
         &self.elements
     }
 
+    /// Replaces an element of a list, or adds one just past its end, at a cost that does not grow
+    /// with its length. With no subscript, it adds one. False, with nothing changed, in any other case.
+    pub fn store_in_place(&mut self, subscript: Option<i64>, element: &Value) -> bool {
+        let [dimension] = &mut self.dimensions[..] else {
+            return false;
+        };
+        let next = dimension.upper() + 1;
+        let subscript = subscript.unwrap_or(next);
+        let place = dimension.offset(subscript);
+        let freed_bytes = place.map_or(0, |it| self.elements[it].size_bytes());
+        let size_bytes = self.extent.size_bytes - freed_bytes + element.size_bytes();
+        let is_flat =
+            self.extent.depth == 1 && !matches!(element, Value::Array(_) | Value::Record(_));
+        if !is_flat || !matches!(self.ty, Type::Array(_)) || check_size(size_bytes).is_err() {
+            return false;
+        }
+        match place {
+            Some(place) => self.elements[place] = element.clone(),
+            None if subscript == next && next < i32::MAX.into() => {
+                self.elements.push(element.clone());
+                dimension.length += 1;
+            }
+            None => return false,
+        }
+        self.extent.size_bytes = size_bytes;
+        true
+    }
+
     pub(crate) fn heap_bytes(&self) -> usize {
         size_of::<Self>() + self.extent.size_bytes
     }

@@ -66,6 +66,13 @@ impl Function {
             .starts_with(|it: char| it.is_ascii_alphabetic() || it == '_')
     }
 
+    /// Whether it is `array_append`, under either of its names.
+    pub fn appends_an_element(self) -> bool {
+        let patterns = |it: Self| it.declaration().parameters.iter().map(|it| &it.pattern);
+        matches!(self.name(), "||" | "array_append")
+            && (Self::named("array_append").iter()).any(|it| patterns(*it).eq(patterns(self)))
+    }
+
     /// Whether a null among its operands always makes it null.
     pub fn is_strict(self) -> bool {
         matches!(self.body(), Body::Strict(_))

@@ -118,6 +118,17 @@ impl Variable {
         Catalog::may_reshape(self.ty.ty) && !self.value.is_null()
     }
 
+    /// Its array, if nothing else has that, and if changing an element calls for no check of the whole.
+    fn own_array(&mut self) -> Option<&mut types::Array> {
+        let is_plain = self.late.is_none()
+            && !self.depends_on_catalog()
+            && self.ty.modifier.is_none_or(|it| it.as_domain().is_none());
+        match &mut self.value {
+            Value::Array(array) if is_plain => std::sync::Arc::get_mut(array),
+            _ => None,
+        }
+    }
+
     /// Its value, for a statement that was planned in `catalog`.
     fn value_in(&self, catalog: &Rc<Catalog>) -> Result<Value, SqlError> {
         match &self.catalog {

@@ -8,7 +8,7 @@ use catalog::{Catalog, Namespace};
 use coordinator::{Isolation, Transaction};
 use parser::ast::{SessionStatement, SetScope, Statement};
 use planner::{Node, Root};
-use types::{Expr, SqlError, SqlState, Type};
+use types::{Expr, Operation, SqlError, SqlState, Type, Value};
 
 use super::blind::Needed;
 use super::cache::{Planned, Site};
@@ -100,6 +100,12 @@ fn simple_outputs(bound: &BoundStatement) -> Option<Vec<Expr>> {
         }
         _ => None,
     }
+}
+
+/// Those of a query that needs nothing but its variables.
+fn pure_outputs(planned: &Planned) -> Option<&[Expr]> {
+    let is_inert = !planned.touches_data && planned.plan.permit.needs().uses.is_empty();
+    (planned.simple.as_deref()).filter(|it| is_inert && it.iter().all(Expr::is_pure))
 }
 
 impl<'a> Nest<'a> {
@@ -206,11 +212,7 @@ impl<'a> Nest<'a> {
             return outcome.ok_or_else(Failure::needs_snapshot);
         }
         // Most of a routine's expressions need nothing but its variables.
-        if let Some(outputs) = planned
-            .simple
-            .as_ref()
-            .filter(|it| !planned.touches_data && it.iter().all(Expr::is_pure))
-            && planned.plan.permit.needs().uses.is_empty()
+        if let Some(outputs) = pure_outputs(&planned)
             && source.needed != Needed::AtFetch
         {
             let mut row = Row::new();
@@ -232,6 +234,29 @@ impl<'a> Nest<'a> {
             self.session_state.hide_unreadable(&mut failure.error);
         }
         outcome
+    }
+
+    /// The element, if `source` is a pure expression that adds one to the array in `slot`.
+    pub(super) async fn appended(
+        &self,
+        source: Source<'_>,
+        slot: usize,
+    ) -> Result<Option<Value>, SqlError> {
+        // A failure to plan is met again when it is run.
+        if let Ok(planned) = self.plan(source).await
+            && let Some([Expr::Apply(Operation::Function(function, ty), operands)]) =
+                pure_outputs(&planned)
+            && let [Expr::Parameter(array), element] = &operands[..]
+            && function.appends_an_element()
+            && planned.variables.get(*array).is_some_and(|it| it.0 == slot)
+            && source.variables[slot].ty == (*ty).into()
+            && (planned.variables.iter()).all(|it| source.variables[it.0].late.is_none())
+        {
+            return element
+                .evaluate_alone(&parameters(&planned, source)?)
+                .map(Some);
+        }
+        Ok(None)
     }
 
     async fn begin_and_run(

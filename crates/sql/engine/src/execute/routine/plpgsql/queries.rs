@@ -1,10 +1,12 @@
 //! Expressions, statements of SQL, and EXECUTE.
 
+use std::collections::BTreeMap;
+
 use binder::{Environment, ValueType, VariableName};
 use catalog::Namespace;
 use parser::ast::Statement;
-use parser::ast::plpgsql::{Command, Into, Name, Sql};
-use types::{SqlError, SqlState, Type, Value};
+use parser::ast::plpgsql::{Command, Into, Name, Program, Slot, Sql};
+use types::{Collation, SqlError, SqlState, Type, Value};
 
 use super::super::blind::Needed;
 use super::{Interpreter, null_not_allowed};
@@ -12,6 +14,7 @@ use crate::execute::routine::cache::{Code, Compiled};
 use crate::execute::routine::convert::{Typed, fields, is_null_of};
 use crate::execute::routine::nested::{Outcome, Source, numbered};
 use crate::execute::routine::{Variable, in_context};
+use crate::execute::trigger::Firing;
 use crate::{CommandTag, Failure};
 
 fn syntax_error(message: impl std::convert::Into<String>) -> Failure {
@@ -47,6 +50,33 @@ pub(super) fn only_value(outcome: Outcome) -> Result<Typed, Failure> {
     }
 }
 
+/// The first `count` of `variables` may be called by their numbers.
+fn binder_of(
+    sql: &Sql,
+    (program, variables, count): (&Program, &[Variable], usize),
+    firing: Option<&Firing>,
+    (collation, own_collations): (Option<Collation>, &BTreeMap<Slot, Collation>),
+) -> impl Fn(Option<&Statement>, &Namespace) -> Result<binder::BoundStatement, SqlError> {
+    move |other: Option<&Statement>, names: &Namespace| {
+        let visible = Name::chain(&program.names, sql.scope).map(|it| VariableName {
+            label: it.label.clone(),
+            name: it.name.clone(),
+            slot: it.slot,
+        });
+        let environment = Environment {
+            names: visible.collect(),
+            numbered: count,
+            precedence: program.precedence,
+            collation,
+            own_collations: own_collations.clone(),
+            transition_tables: firing
+                .map(|it| (it.table.oid, it.definition().transition_tables.clone())),
+            ..numbered(variables)
+        };
+        binder::bind_in(other.unwrap_or(&sql.statement), names, environment)
+    }
+}
+
 impl Interpreter<'_, '_> {
     pub(super) async fn run_sql(&mut self, sql: &Sql, wanted: usize) -> Result<Outcome, Failure> {
         self.run_sql_for(sql, wanted, Needed::Now).await
@@ -58,27 +88,13 @@ impl Interpreter<'_, '_> {
         wanted: usize,
         needed: Needed,
     ) -> Result<Outcome, Failure> {
-        let (program, variables, firing, count) =
-            (self.program, &self.variables, self.nest.firing, self.found);
-        let (collation, own_collations) = (self.nest.collation, &self.own_collations);
-        let bind = |other: Option<&Statement>, names: &Namespace| {
-            let visible = Name::chain(&program.names, sql.scope).map(|it| VariableName {
-                label: it.label.clone(),
-                name: it.name.clone(),
-                slot: it.slot,
-            });
-            let environment = Environment {
-                names: visible.collect(),
-                numbered: count,
-                precedence: program.precedence,
-                collation,
-                own_collations: own_collations.clone(),
-                transition_tables: firing
-                    .map(|it| (it.table.oid, it.definition().transition_tables.clone())),
-                ..numbered(variables)
-            };
-            binder::bind_in(other.unwrap_or(&sql.statement), names, environment)
-        };
+        let variables = &self.variables;
+        let bind = binder_of(
+            sql,
+            (self.program, variables, self.found),
+            self.nest.firing,
+            (self.nest.collation, &self.own_collations),
+        );
         let source = Source {
             statement: Some(&sql.statement),
             site: &self.sites[sql.site],
@@ -94,6 +110,29 @@ impl Interpreter<'_, '_> {
                 true => failure,
                 false => in_context(failure, format!("SQL statement \"{}\"", sql.text)),
             })
+    }
+
+    /// Runs `a := a || element` without copying the array. False, with nothing done, if `sql` is anything else.
+    pub(super) async fn append_in_place(&mut self, slot: Slot, sql: &Sql) -> Result<bool, Failure> {
+        let element = {
+            let variables = &self.variables;
+            let source = Source {
+                statement: Some(&sql.statement),
+                site: &self.sites[sql.site],
+                variables,
+                bind: &binder_of(
+                    sql,
+                    (self.program, variables, self.found),
+                    self.nest.firing,
+                    (self.nest.collation, &self.own_collations),
+                ),
+                wanted: 1,
+                needed: Needed::Now,
+            };
+            self.nest.appended(source, slot).await?
+        };
+        let array = self.variables[slot].own_array();
+        Ok((array.zip(element)).is_some_and(|(array, it)| array.store_in_place(None, &it)))
     }
 
     pub(super) async fn evaluate(&mut self, expression: &Sql) -> Result<Typed, Failure> {

@@ -116,6 +116,12 @@ impl Interpreter<'_, '_> {
         target: &Target,
         value: &Sql,
     ) -> Result<(), Failure> {
+        if target.path.is_empty()
+            && self.variables[target.slot].own_array().is_some()
+            && Box::pin(self.append_in_place(target.slot, value)).await?
+        {
+            return Ok(());
+        }
         let outcome = self.run_sql(value, 2).await?;
         let modifiers = outcome.description.field_modifiers.clone();
         self.assign(target, only_value(outcome)?).await?;
@@ -200,6 +206,14 @@ impl Interpreter<'_, '_> {
         if path.is_empty() {
             return self.store(*slot, value).await;
         }
+        if let [Part::Element(subscripts)] = &path[..]
+            && let [only] = &subscripts[..]
+            && self.variables[*slot]
+                .own_array()
+                .is_some_and(|it| matches!(it.ty(), Type::Array(_)))
+        {
+            return Box::pin(self.assign_element(*slot, only, value)).await;
+        }
         let mut whole = self.variables[*slot].clone();
         if whole.late.is_some() {
             return Err(Failure::needs_snapshot());
@@ -212,6 +226,31 @@ impl Interpreter<'_, '_> {
         self.store(*slot, (changed, ty)).await?;
         self.keep_modifiers(*slot, modifiers);
         Ok(())
+    }
+
+    /// For a variable that has [its own array](Variable::own_array), which a loop must not copy each time.
+    async fn assign_element(
+        &mut self,
+        slot: Slot,
+        subscript: &Sql,
+        value: Typed,
+    ) -> Result<(), Failure> {
+        let ValueType { ty, modifier, .. } = self.variables[slot].ty;
+        let subscript = self.evaluate(subscript).await?;
+        let subscript = self.nest.convert(subscript, &Type::Integer.into()).await?;
+        let element = self
+            .nest
+            .convert(value, &ValueType::new(ty.scalar(), modifier))
+            .await?;
+        let variable = &mut self.variables[slot];
+        if let Some((array, place)) = variable.own_array().zip(subscript.as_integer())
+            && array.store_in_place(Some(place), &element)
+        {
+            return Ok(());
+        }
+        let operands = [variable.value.clone(), element, subscript].map(Expr::Constant);
+        let changed = Expr::Apply(Operation::Store(ty), operands.into()).evaluate_alone(&[])?;
+        self.store(slot, (changed, ty)).await
     }
 
     /// `whole`, with `value` at the end of `path`.

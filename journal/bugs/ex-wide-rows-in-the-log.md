@@ -39,16 +39,29 @@ coordinators](ex-long-steps-at-a-coordinator.md), which are mended. No turn of a
 bystanders waited for up to 2.2 s. So those waits were for a processor or for the shared disk. A crowd that writes 60 MB of values each
 does still make turns of up to 300 ms at both ends, where the requests are encoded and decoded.
 
-Hundreds of costly statements that reach one coordinator's thread in the same instant also hold up its other sessions. Each is parsed there if it is
-under 8 KiB, and has a slice for planning before it gives way, so one turn takes the sum of them all. With 500 that were nested 490 deep, that was 0.6 s in a release
-build and up to 1.6 s in a debug one. Ending it needs a budget for a turn's first slices, which every short statement would have to pass. That was not tried.
+**A crowd of large commits.** With 300 sessions that each changed a row of 450 KB, a profile showed that copying was not the main cost. Half of a data node's thread went to reading entries
+back from the log, in order to apply them: a group cached 4 MiB, while each leader lets 8 MiB of large prepares be on their way. Entries that are not yet applied may now fill the cache four times (`multiraft/src/log.rs`).
 
-**Test.** `./dev known-bugs writers_of_wide_rows`, which now passes on some runs, `a_crowd_of_large_commits` and `a_crowd_of_deep_statements`. For what is mended,
+This is the most processor time that a data node's thread took during one small update, in debug builds that ran side by side, once each, with disks in memory and a load average of about 200:
+
+| | first update of each row | second | inserts |
+|---|---|---|---|
+| before | 1,461 ms | 543 | 1,015 |
+| unapplied entries are cached, which was kept | 924 | 234 | 258 |
+| and 2 MiB of large prepares on their way | 416 | 113 | 194 |
+| and one such prepare at a time | 314 | 86 | 46 |
+
+The narrower lanes finished as soon, but were not kept. Where syncs are slow they would divide the rate of large commits by as much, and a prepare that waits too long fails. The lane should follow how long its commands take, which was not built.
+Nor would that be enough: the first column probably also pays for rows that are read in one turn, before they are known to be wide. For rows of 16 MB the cache changed nothing, at 118 ms before and 140 after; their bystanders' longer waits were mostly for a processor.
+
+With these changes, and that for [crowds of costly statements](ex-a-crowd-of-first-slices.md), `drill hostile --seed 1` ran twice on a debug build, with disks in memory and a load average of about 200. With 8 connections it passed: 16,798 statements in 49 s, and a longest wait of 212 ms.
+With 24 it failed: 95,324 statements in 140 s brought 15 long waits, of up to 1.2 s, and no other harm. The two runs say nothing of a quiet machine.
+
+**Test.** `./dev known-bugs writers_of_wide_rows`, which now passes on some runs, and `a_crowd_of_large_commits`. For what is mended, `stalls::a_large_commit_is_applied_without_being_read_back_from_the_log`,
 `sizes::a_transfer_goes_between_the_pieces_of_a_very_wide_row` and the four stories after it, and
 `backlog::tests::large_writers_wait_for_a_flush_before_their_rows_can_make_all_pause`.
 
 **Cost.** A shard's log has three more kinds of command, which an earlier version cannot read. On a slow disk, wide updates take up to
-twice as long. A store's buffers may hold up to 100 MiB more, for the default `--memory`.
+twice as long. A store's buffers may hold up to 100 MiB more, for the default `--memory`. A group that is behind in applying caches up to 12 MiB more, and a node's groups together up to 192 MiB more.
 
 **For users.** If other writers must never wait 250 ms, keep rows under 4 MB: store a larger value in several rows.
-Give sessions that send hundreds of complex statements at once a coordinator of their own.

@@ -22,6 +22,9 @@ use crate::read_back::ReadBack;
 
 /// What an entry counts for beyond its data, in every bound.
 pub const ENTRY_OVERHEAD_BYTES: usize = 64;
+/// Entries that have yet to be applied may fill the cache this many times. Large commits keep more than
+/// one cache in flight, and reading those back from the disk would take half of the thread's time.
+const CACHES_FOR_UNAPPLIED: usize = 4;
 
 /// Written together with any change that alters it.
 ///
@@ -258,8 +261,12 @@ impl GroupLog {
     }
 
     /// Brings the cache within its bound, as far as it can with the disk holding only `synced`.
-    pub fn trim_cache(&mut self, synced: u64) {
-        let surplus = self.start_of_tail(self.context.cache_bytes());
+    pub fn trim_cache(&mut self, synced: u64, applied: u64) {
+        let bytes = self.context.cache_bytes();
+        let mut surplus = self.start_of_tail(bytes);
+        if surplus > applied {
+            surplus = applied.max(self.start_of_tail(CACHES_FOR_UNAPPLIED * bytes));
+        }
         let count = (surplus.min(synced) + 1).saturating_sub(self.cached_from());
         self.cache.drain(..count as usize);
     }

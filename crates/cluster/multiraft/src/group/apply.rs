@@ -136,6 +136,7 @@ impl Group {
         }
         let last = entries.last().expect("a read returns at least one entry");
         self.raft.raft_log.applied = last.index;
+        self.trim_cache();
         if let Contents::Whole { applied, .. } = &mut self.contents {
             *applied = Position::new(last.term.0, last.index);
             if last.index > self.shown_at_start {

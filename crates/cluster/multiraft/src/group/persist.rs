@@ -94,8 +94,7 @@ impl Group {
             self.raft.on_persist_entries(last.index, last.term.0);
         }
         self.report_synced(before);
-        let synced = self.raft.raft_log.persisted;
-        self.raft.mut_store().trim_cache(synced);
+        self.trim_cache();
         self.release(write.held);
         self.follow_raft();
     }
@@ -105,6 +104,11 @@ impl Group {
             self.raft.bcast_append();
             self.follow_raft();
         }
+    }
+
+    pub(super) fn trim_cache(&mut self) {
+        let (synced, applied) = (self.raft.raft_log.persisted, self.raft.raft_log.applied);
+        self.raft.mut_store().trim_cache(synced, applied);
     }
 
     pub(super) fn tick_syncs(&mut self) {

@@ -16,6 +16,9 @@ above the bound, some refusal must be later than that, or some attempt go unjudg
 - To exempt an address that has logged in would exempt the very hosts that an intruder is likeliest to share.
 - To give `28P01` to an attempt that goes unjudged would keep the promise's words, by telling a client that its right password is wrong.
 - A wait before the exchange would hold up the right password too.
+- Keeping a role's salt and former key when its password changes would let the former password be recognised. But `psql`'s `\password` brings its own salt,
+  a password that was never right would still count, and a prompt refusal would tell a guesser the former password.
+- Asking a swamped address for its password in the clear, under TLS, would tell a retry from a guess. But it gives up what SCRAM is for, and clients that require channel binding would refuse.
 
 Without the bound one address gets some 2,000 guesses a second, which is worse.
 

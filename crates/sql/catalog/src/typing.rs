@@ -214,6 +214,8 @@ impl Domain {
         let condition = check.and_then(Constraint::condition);
         let condition =
             condition.map_or(Expr::Apply(Operation::Not, vec![is_null]), Expr::unmarked);
+        // A statement may cast to one domain thousands of times.
+        base::effort::progress(size_of::<Expr>() * condition.node_count());
         condition.guard(name, check.map(|it| &*it.name))
     }
 }

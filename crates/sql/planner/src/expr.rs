@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use base::effort::progress;
 use types::{Arithmetic, Comparison, Expr, Operation, Service, Type, Value};
 
 /// Names a column of a statement, wherever in a row it ends up. While a query is being planned, an
@@ -11,6 +12,8 @@ pub type Ids = BTreeSet<Id>;
 
 /// Substitution may add this much to an expression. Unchecked, it can double one at every level.
 const MAX_GROWTH: usize = 512;
+/// The price of passing one part of an expression, which may have millions.
+const EFFORT_FOR_A_PART: usize = 16;
 
 /// The conditions that must all hold for this one to.
 pub fn conjuncts(condition: &Expr) -> Vec<&Expr> {
@@ -114,6 +117,7 @@ pub fn fixed_column(condition: &Expr) -> Option<(Id, &Expr)> {
 pub fn columns_of<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Ids {
     let (mut columns, mut unseen) = (Ids::new(), Vec::from_iter(exprs));
     while let Some(expr) = unseen.pop() {
+        progress(EFFORT_FOR_A_PART);
         if let Expr::Column(column) = expr {
             columns.insert(*column);
         }
@@ -131,6 +135,7 @@ pub fn reads_only(expr: &Expr, is_allowed: &impl Fn(Id) -> bool) -> bool {
 
 /// A copy, in which each part for which `replace` has something is replaced with that.
 pub fn rewrite(expr: &Expr, replace: &mut impl FnMut(&Expr) -> Option<Expr>) -> Expr {
+    progress(EFFORT_FOR_A_PART);
     replace(expr).unwrap_or_else(|| match expr {
         Expr::Apply(operation, operands) => Expr::Apply(
             *operation,
@@ -247,4 +252,18 @@ pub fn or_else(column: Id, number: i64) -> Expr {
 
 pub fn any_part(expr: &Expr, test: &impl Fn(&Expr) -> bool) -> bool {
     test(expr) || expr.operands().iter().any(|it| any_part(it, test))
+}
+
+#[cfg(test)]
+mod tests {
+    use base::effort::{SLICE, within};
+
+    use super::*;
+
+    #[test]
+    fn a_pass_over_a_large_expression_is_paid_for() {
+        let large = Expr::Apply(Operation::And, vec![Expr::Column(0); 100_000]);
+        assert!(within(SLICE, || rewrite(&large, &mut |_| None)).is_err());
+        assert!(within(SLICE, || columns_of([&large])).is_err());
+    }
 }

@@ -50,6 +50,7 @@ mod snapshots;
 mod spills;
 mod splits;
 mod stage;
+mod stalls;
 mod stamps;
 mod tailored_plans;
 mod temporary_files;

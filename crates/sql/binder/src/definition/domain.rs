@@ -162,7 +162,7 @@ impl Editor<'_> {
             form: Form::Domain(domain),
             ..named
         });
-        self.renew_guards(oid);
+        self.renew_guards(oid)?;
         unproven.map_or(Ok(()), |guard| self.prove(oid, &guard))
     }
 
@@ -182,9 +182,15 @@ impl Editor<'_> {
     }
 
     /// Brings every stored copy of a domain's guards and default up to date.
-    pub fn renew_guards(&mut self, domain: Oid) {
+    pub fn renew_guards(&mut self, domain: Oid) -> Bound<()> {
         let catalog = self.names.catalog.clone();
-        self.revise_expressions(|it| renew(&catalog, domain, it));
+        let mut outcome = Ok(());
+        self.revise_expressions(|it| {
+            if outcome.is_ok() {
+                outcome = renew(&catalog, domain, it, &mut 0);
+            }
+        });
+        outcome?;
         for table in self.names.catalog.clone().tables() {
             let mut settled = table.clone();
             self.settle_domains(&mut settled);
@@ -192,6 +198,7 @@ impl Editor<'_> {
                 self.put(Table::clone(&settled));
             }
         }
+        Ok(())
     }
 
     /// Gives each of a table's columns its [`Column::domain_default`].
@@ -236,22 +243,47 @@ impl Editor<'_> {
     }
 }
 
-fn renew(catalog: &catalog::Catalog, domain: Oid, expr: &mut Expr) {
+/// Less than `expr` takes in a stored definition.
+fn least_stored_bytes(expr: &Expr) -> usize {
+    match expr {
+        Expr::Apply(_, operands) => {
+            let own = r#"{"Apply":{"operation":"","operand_count":0}}"#.len();
+            own + operands.iter().map(least_stored_bytes).sum::<usize>()
+        }
+        _ => r#"{"Column":0}"#.len(),
+    }
+}
+
+/// Each cast gets a copy of the checks, which may be full of such casts. So this stops as soon as
+/// `copied_bytes` are more than could be stored.
+fn renew(
+    catalog: &catalog::Catalog,
+    domain: Oid,
+    expr: &mut Expr,
+    copied_bytes: &mut usize,
+) -> Bound<()> {
     match expr {
         Expr::Apply(Operation::Guarded(ty, modifier), operands)
             if catalog.types_within(*ty, Some(*modifier)).contains(&domain) =>
         {
             operands.truncate(1);
-            renew(catalog, domain, &mut operands[0]);
+            renew(catalog, domain, &mut operands[0], copied_bytes)?;
             operands.extend(match modifier.as_domain() {
                 Some(_) => catalog.guards(*ty, Some(*modifier)),
                 None => catalog.field_guards(*ty),
             });
+            *copied_bytes += operands[1..].iter().map(least_stored_bytes).sum::<usize>();
+            if *copied_bytes <= types::row::MAX_BYTES {
+                return Ok(());
+            }
+            let message =
+                "a definition would be too large, with a domain's checks at each cast to it";
+            refuse(SqlState::PROGRAM_LIMIT_EXCEEDED, message.to_owned())
         }
         Expr::Apply(_, operands) => operands
             .iter_mut()
-            .for_each(|it| renew(catalog, domain, it)),
-        _ => {}
+            .try_for_each(|it| renew(catalog, domain, it, copied_bytes)),
+        _ => Ok(()),
     }
 }
 

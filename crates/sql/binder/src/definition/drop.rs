@@ -105,12 +105,13 @@ impl Editor<'_> {
                 .notices
                 .push(format!("drop cascades to {} other objects", cascaded.len())),
         }
-        doomed.into_iter().for_each(|part| self.remove_part(part));
-        Ok(())
+        doomed
+            .into_iter()
+            .try_for_each(|part| self.remove_part(part))
     }
 
     /// A whole sorts before its pieces, and so has gone by the time that they come.
-    fn remove_part(&mut self, Part { object, piece }: Part) {
+    fn remove_part(&mut self, Part { object, piece }: Part) -> Bound<()> {
         if piece == Piece::Whole {
             self.remove(object);
         } else if self.catalog().table(object).is_some() {
@@ -127,8 +128,9 @@ impl Editor<'_> {
                 _ => unreachable!("a type has no other pieces"),
             }
             self.put(named);
-            self.renew_guards(object);
+            self.renew_guards(object)?;
         }
+        Ok(())
     }
 
     fn in_the_way(&self, targets: &[Part], blockers: &[&Dependency]) -> SqlError {

@@ -31,5 +31,5 @@ Three differences that the tester saw are no bugs:
 - A `MERGE` gave a row a parent that its own cascade deleted. PostgreSQL refuses or accepts that by the order of its join.
 - A prepared statement's enum literal follows the label's name after a rename. PostgreSQL keeps the value only while its plan lasts: the same `EXECUTE` gave row 1, and after an `ANALYZE` row 2.
 
-Two false reports remain, each seen once in several hundred seeds. PostgreSQL may refuse a `TRUNCATE` for a deferred check of a key that had not changed (`55006`).
-And if a BEFORE STATEMENT trigger fails a `COPY` there, the driver closes its connection, which ends the run.
+Three false reports remain, each seen once in several hundred seeds. PostgreSQL may refuse a `TRUNCATE` for a deferred check of a key that had not changed (`55006`).
+What `recode` returns can depend on the order of rows that share a key. And if a BEFORE STATEMENT trigger fails a `COPY` there, the driver closes its connection, which ends the run.

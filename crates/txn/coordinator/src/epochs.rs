@@ -24,6 +24,21 @@ pub trait Plans {
     ) -> LocalBoxFuture<'a, bool>;
 }
 
+/// Held by each running statement and each open cursor, whose plan may have yet to read anything.
+#[derive(Clone, Default)]
+pub struct PlanInUse(Rc<()>);
+
+impl Transaction {
+    /// Until this is dropped, its snapshot moves only where its plans [suit](Plans::suit).
+    pub fn use_plan(&self) -> PlanInUse {
+        self.plans_in_use.clone()
+    }
+
+    pub(crate) fn has_plans_in_use(&self) -> bool {
+        Rc::strong_count(&self.plans_in_use.0) > 1
+    }
+}
+
 impl Coordinator {
     /// Without this, no snapshot leaves its epoch in the middle of a statement.
     pub fn consult(&self, plans: Weak<dyn Plans>) {

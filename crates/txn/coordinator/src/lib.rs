@@ -66,7 +66,7 @@ pub use commit_queue::CommitQueue;
 pub use coordinator::Coordinator;
 pub use draw_queue::{Dating, Drawn, Share, Wants};
 pub use early::{EarlyRow, Unproven};
-pub use epochs::Plans;
+pub use epochs::{PlanInUse, Plans};
 pub use error::{Interruption, TxnError};
 pub use fence::LockingReads;
 pub use found::Found;

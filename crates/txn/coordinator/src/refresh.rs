@@ -191,6 +191,11 @@ impl Transaction {
     ) -> Result<(), E> {
         let now = self.shared.while_holding_locks(self.shared.oracle.now());
         let now = now.await.map_err(TxnError::from)?;
+        if self.has_plans_in_use()
+            && !(self.shared.may_read_at(self.id, self.catalog_epoch(), now)).await
+        {
+            return Ok(());
+        }
         if suits(&Transaction::new(&self.shared, now, WriteBasis::Snapshot)).await? {
             self.refresh_to(now).await?;
         }

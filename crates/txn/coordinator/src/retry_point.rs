@@ -34,6 +34,8 @@ impl Transaction {
         let read_sets = by_column.each().chain([&tracker.read_set]);
         let is_worthwhile = (self.on_conflict, self.reach) == (OnConflict::Fail, Reach::Rows)
             && !tracker.is_fixed
+            // An older cursor would keep the rows that it had read for the failed run.
+            && !self.has_plans_in_use()
             && tracker.reads.under_way == 0
             && read_sets.map(ReadSet::counted_bytes).sum::<usize>() <= MAX_READ_BYTES;
         let point = Rc::new(is_worthwhile.then(|| RetryPoint {

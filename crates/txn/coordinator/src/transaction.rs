@@ -68,6 +68,7 @@ pub struct Transaction {
     pub(crate) write_basis: WriteBasis,
     pub(crate) statement: Weak<Statement>,
     pub(crate) retry_point: Weak<RetryPoint>,
+    pub(crate) plans_in_use: crate::PlanInUse,
     pub(crate) terms: Terms,
     pub(crate) progress: ShardProgress,
     /// The slots of the shard that last refused one of its writes.
@@ -111,6 +112,7 @@ impl Transaction {
             write_basis,
             statement: Weak::new(),
             retry_point: Weak::new(),
+            plans_in_use: Default::default(),
             terms: Terms::default(),
             progress: ShardProgress::default(),
             refused_at: None,

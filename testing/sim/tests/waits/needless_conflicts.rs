@@ -61,3 +61,48 @@ fn a_reader_of_the_catalogs_whose_snapshot_cannot_move_minds_only_what_it_reads(
         }
     }
 }
+
+#[test]
+fn but_no_statement_is_run_again_past_what_it_read_through_an_older_cursor() {
+    tell(SCHEMA, async |pair| {
+        pair.first(
+            "CREATE FUNCTION total(c refcursor) RETURNS int LANGUAGE plpgsql AS
+             'DECLARE n int; BEGIN FETCH c INTO n; MOVE c; RETURN n; END'",
+        )
+        .await;
+        let open =
+            "DO $$DECLARE c refcursor := 'c'; BEGIN OPEN c FOR SELECT n FROM t WHERE id = 1; END$$";
+        begin(pair, open).await;
+        pair.first("UPDATE t SET n = n + 50 WHERE id = 1").await;
+        let merge = "MERGE INTO t USING (SELECT total('c')) s ON id = 1 WHEN MATCHED THEN UPDATE SET n = total + 1";
+        assert_eq!(pair.second(merge).await, "40001");
+    });
+}
+
+#[test]
+fn nor_does_a_snapshot_move_past_the_storage_that_an_unread_cursor_is_planned_for() {
+    for change in [
+        "REINDEX TABLE t",
+        "ALTER TABLE t ADD luck float DEFAULT random()",
+    ] {
+        for step in [
+            "SELECT pg_advisory_xact_lock(1)",
+            "LOCK other; ALTER TABLE other ADD b int",
+        ] {
+            tell(SCHEMA, async |pair| {
+                begin(
+                    pair,
+                    "DECLARE c CURSOR FOR SELECT count(*) FROM t WHERE code = 1",
+                )
+                .await;
+                pair.first(change).await;
+                pair.first("UPDATE t SET code = 9 WHERE id = 1; INSERT INTO third VALUES (1)")
+                    .await;
+                let arrived = pair
+                    .second(&format!("{step}; SELECT count(*) FROM third"))
+                    .await;
+                assert_eq!(arrived, "40001", "{change}; {step}");
+            });
+        }
+    }
+}

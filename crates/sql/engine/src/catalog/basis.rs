@@ -94,12 +94,19 @@ impl Plans for Catalogs {
     ) -> LocalBoxFuture<'a, bool> {
         let verdict = async move {
             let (database, draft) = self.sessions.draft_of(txn)?;
-            let seen = match draft.view().filter(|it| it.epoch >= epoch) {
+            let view = draft.view().filter(|it| it.epoch >= epoch);
+            let seen = match view {
                 Some(view) => view.committed.clone(),
                 None => self.loaded(database, epoch)?,
             };
             let now = self.committed(database, later).await.ok()?;
-            let mut tables = draft.premises.read().filter_map(|oid| seen.table(oid));
+            // A cursor may have been planned before the transaction went on from its snapshot's catalog.
+            let versions = |oid| {
+                seen.table(oid)
+                    .into_iter()
+                    .chain(view.and_then(|it| it.then.table(oid)))
+            };
+            let mut tables = draft.premises.read().flat_map(versions);
             let is_stored_alike = |old: &Rc<Table>| {
                 now.table(old.oid).is_some_and(|new| {
                     let is_kept =

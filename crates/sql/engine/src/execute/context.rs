@@ -63,6 +63,7 @@ pub struct Run {
     /// Present at the default level, if it takes explicit locks.
     pub(super) locking: Option<Box<Locking>>,
     pub(super) kept: Kept,
+    _plan_in_use: coordinator::PlanInUse,
     pub(super) triggers: RefCell<super::trigger::TriggerQueue>,
     /// Keeps from its reader what its routines and triggers write, from when it starts.
     view: std::cell::OnceCell<Option<coordinator::ReadView>>,
@@ -104,6 +105,7 @@ impl Run {
             fetcher: Default::default(),
             locking: Locking::of(plan_context, txn),
             kept: Kept::default(),
+            _plan_in_use: txn.use_plan(),
             triggers: RefCell::default(),
             view: Default::default(),
             transition_tables: None,

@@ -25,12 +25,19 @@ impl Refusals {
         }
     }
 
+    /// But that copy cannot start while what the first had spilled is being undone.
+    pub fn note_after_a_spill(&self, txn: TxnId, request: Progress, why: &Refusal, now: Instant) {
+        if !base::planted!("forget-why-a-request-was-refused") {
+            (self.0.borrow_mut()).insert(txn, (request, why.clone(), now));
+        }
+    }
+
     /// Why the request was refused that comes `step` numbers after the caller's progress, if it was.
     pub fn recall(&self, caller: Caller, step: u32) -> Option<Refusal> {
-        let (refusals, before) = (self.0.borrow(), caller.progress?);
+        let (refusals, before) = (self.0.borrow(), caller.progress);
         let (request, why, _) = refusals.get(&caller.txn)?;
-        (request.lock_incarnation == before.lock_incarnation
-            && request.writes == before.writes.saturating_add(step))
+        (before.is_none_or(|it| request.lock_incarnation == it.lock_incarnation)
+            && request.writes == before.map_or(0, |it| it.writes).saturating_add(step))
         .then(|| why.clone())
     }
 
@@ -40,5 +47,31 @@ impl Refusals {
 
     pub fn expire(&self, now: Instant) {
         self.0.borrow_mut().retain(|_, (.., at)| now - *at < LIFE);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use base::Timestamp;
+    use protocol::LockIncarnation;
+
+    use super::*;
+
+    #[test]
+    fn a_first_request_is_remembered_only_if_it_had_spilled() {
+        let (refusals, snapshot, now) = (Refusals::default(), Timestamp(1), Instant::default());
+        let caller = Caller {
+            txn: TxnId(snapshot),
+            snapshot,
+            progress: None,
+        };
+        let first = Progress {
+            lock_incarnation: LockIncarnation(1),
+            writes: 1,
+        };
+        refusals.note(caller, first, &Refusal::Busy, now);
+        assert!(refusals.recall(caller, 1).is_none());
+        refusals.note_after_a_spill(caller.txn, first, &Refusal::Busy, now);
+        assert!(matches!(refusals.recall(caller, 1), Some(Refusal::Busy)));
     }
 }

@@ -120,7 +120,11 @@ pub async fn write_rows(
             Err(conflict)
         }
         Err(refusal) => {
-            (leader.refusals).note(request.caller, progress, &refusal, leader.node.host.now());
+            let (caller, now) = (request.caller, leader.node.host.now());
+            match leader.has_spilled(caller.txn) {
+                true => (leader.refusals).note_after_a_spill(caller.txn, progress, &refusal, now),
+                false => leader.refusals.note(caller, progress, &refusal, now),
+            }
             (leader.locks.borrow_mut()).dismiss(&participant, refusal.clone());
             Err(refusal)
         }

@@ -215,12 +215,17 @@ impl Failure {
 
     /// Whether it may have come of the values that the statement met. A routine may raise any code,
     /// so only those of connections, transactions, resources, waits and faults are taken not to have.
+    /// Nor has a syntax error in the client's own text.
     pub fn is_of_data(&self) -> bool {
         let others = [
             "08", "25", "40", "53", "54", "55P03", "57", "58", "72", "XX",
         ];
         let code = self.error.state.code();
-        self.cause == Cause::Refused && !others.iter().any(|it| code.starts_with(it))
+        let is_misspelt =
+            self.error.state == SqlState::SYNTAX_ERROR && self.error.context.is_none();
+        self.cause == Cause::Refused
+            && !is_misspelt
+            && !others.iter().any(|it| code.starts_with(it))
     }
 
     pub(crate) fn is_of_an_outage(&self) -> bool {

@@ -252,7 +252,7 @@ impl Saboteur {
     /// Puts one oracle and one data node, or with five copies up to two, out of action, and leaves them so.
     ///
     /// A member regains its vote with no leader only while the other role is whole. So if any is demoted,
-    /// the second role is struck only once the survivors of the first can all vote.
+    /// its role is struck first, and the second only once the survivors of the first can all vote.
     pub async fn disable_minority(&self) {
         self.mid_burst().await;
         let mut roles = [
@@ -260,6 +260,9 @@ impl Saboteur {
             Vec::from_iter(self.cluster.living_oracles().cloned()),
         ];
         self.random.shuffle(&mut roles);
+        roles.sort_by_key(|role| {
+            (role.iter().flat_map(Member::replicas)).all(|it| it.demoted.is_empty())
+        });
         let victims = self.disable_minority_of(&roles[0]);
         let survives = |it: &&Member| victims.iter().all(|victim| victim.name() != it.name());
         let survivors = || roles.iter().flatten().filter(survives);

@@ -20,7 +20,7 @@ Of 7,706 fresh seeds, 10 failed. Each was a fault of the harness.
 
 | story | cause | change |
 |---|---|---|
-| `discarded_draws` | A split overtook a draw, which skipped a number. | It counts from the numbers that were given. |
+| `discarded_draws` | A split overtook a draw, which skipped a number. | The story was loosened at first. Then [the skip was mended](bugs/hx-split-amid-a-draw.md), and the story restored. |
 | `nor_does_its_session_give_a_number_that_it_had_cached` | The one oracle that is left had missed `CREATE SEQUENCE`. | It waits before the copy. |
 | `a_coordinator_is_frozen_at_each_point…` | A live client had begun to idle on a row before idling was limited. | The limit cuts such idling short too. |
 | `a_leader_among_the_pieces…` | Its planted bug shows only if a cut link reconnects before the leader steps down. | It is also told with frames that are only lost. |

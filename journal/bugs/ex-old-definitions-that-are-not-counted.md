@@ -2,6 +2,8 @@
 
 Status: mended
 
+They are now bounded, but the refusal at that bound can still fall on another session.
+
 **How it showed.** One session kept changing ten tables of 1,500 columns. After each round, another new session opened a cursor and left it open.
 75 such sessions made a coordinator with 256 MiB grow by as much again, and none was refused. No answer was wrong.
 

@@ -15,8 +15,8 @@ Status: mended
 **Fix.** Every running statement and open cursor marks its plan as in use (`coordinator/src/epochs.rs`). While any does, the snapshot moves only by the check for the middle of a statement,
 which compares storage, now with the snapshot's catalog too. And no statement is run again beside an open cursor.
 
-**Not tried.** A `STABLE` function of such a cursor plans its statements only when it is called, so that check does not yet know of its tables.
+That still lost the update if the table was read by a `STABLE` function, which plans its statements only when it is called. So once a transaction has called any function that is not volatile, the check covers every table.
 
-**Test.** The last two of `testing/sim/tests/waits/needless_conflicts.rs`.
+**Test.** The last three of `testing/sim/tests/waits/needless_conflicts.rs`.
 
-**Cost.** In a function, or beside a cursor, a transaction gets `40001` if it must move past a rewrite, a rebuilt index or a revocation of anything that it has read.
+**Cost.** In a function, or beside a cursor, a transaction gets `40001` if it must move past a rewrite, a rebuilt index or a revocation of anything that it has read. After such a call, a rewrite, a drop or a rebuilt index of any table counts.

@@ -106,3 +106,35 @@ fn nor_does_a_snapshot_move_past_the_storage_that_an_unread_cursor_is_planned_fo
         }
     }
 }
+
+#[test]
+fn nor_past_the_storage_that_a_stable_function_has_yet_to_read() {
+    let functions = "CREATE FUNCTION held(int) RETURNS int STABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN (SELECT n FROM t WHERE id = $1); END';
+        CREATE FUNCTION lock_it() RETURNS int LANGUAGE plpgsql
+            AS 'BEGIN PERFORM pg_advisory_xact_lock(1); PERFORM FROM other; RETURN 1; END'";
+    for (opening, step) in [
+        (
+            "DECLARE c CURSOR FOR SELECT held(1)",
+            "SELECT lock_it(); FETCH c",
+        ),
+        (
+            "DECLARE c CURSOR FOR SELECT held(1)",
+            "LOCK other; ALTER TABLE other ADD b int; FETCH c",
+        ),
+        ("TABLE other", "SELECT held(id) FROM lock_it() id"),
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first(functions).await;
+            begin(pair, opening).await;
+            pair.first("ALTER TABLE t ADD luck float DEFAULT random()")
+                .await;
+            pair.first("UPDATE t SET n = 51 WHERE id = 1").await;
+            let read = pair.second(step).await;
+            if read != "40001" && read != "51" {
+                let write = format!("CLOSE ALL; UPDATE t SET n = {read} + 1 WHERE id = 1; COMMIT");
+                assert_eq!(pair.second(&write).await, "40001", "{step} gave {read}");
+            }
+        });
+    }
+}

@@ -106,7 +106,10 @@ impl Plans for Catalogs {
                     .into_iter()
                     .chain(view.and_then(|it| it.then.table(oid)))
             };
-            let mut tables = draft.premises.read().flat_map(versions);
+            let catalogs = [Some(&seen), view.map(|it| &it.then)].into_iter().flatten();
+            let unread =
+                (catalogs.filter(|_| draft.premises.may_read_any_table)).flat_map(|it| it.tables());
+            let mut tables = draft.premises.read().flat_map(versions).chain(unread);
             let is_stored_alike = |old: &Rc<Table>| {
                 now.table(old.oid).is_some_and(|new| {
                     let is_kept =

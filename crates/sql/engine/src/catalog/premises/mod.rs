@@ -40,6 +40,9 @@ pub struct Premises {
     used: OrdMap<Oid, Used>,
     /// The weight of the definitions that those keep whole.
     used_bytes: usize,
+    /// Whether any of its statements calls a routine that is not volatile. That plans its queries only
+    /// as it runs, but in its caller's catalog, and so may come to read any table as it was there.
+    pub(super) may_read_any_table: bool,
     /// The tables that it may have written, each with the oldest version that it planned for.
     written: SmallVec<[(Oid, Version); 4]>,
     /// The sequences that it has drawn from, each as it was committed when it gave the numbers.
@@ -89,6 +92,8 @@ impl Draft {
             connected_to,
             // Each is checked when its statement is run, for one that is never run is no premise.
             preparations: _,
+            // This matters only where the snapshot moves under a plan.
+            may_read_any_table: _,
             used_bytes: _,
             holder: _,
         } = &self.premises;
@@ -153,6 +158,7 @@ impl Draft {
 impl Premises {
     /// Records all that `plan` rests on. `basis` is given if it was bound in another catalog than that.
     pub(super) fn note(&mut self, plan: &Plan, bound: &Basis, basis: Option<&Basis>) {
+        self.may_read_any_table |= plan.plan_context.reentry.lends_snapshot;
         let resolved = &plan.permit.needs().resolved;
         let named = resolved.iter().map(|(oid, it)| (*oid, it.depth()));
         let reached = plan.written.iter().map(|it| (it.oid, Depth::Definition));
@@ -202,6 +208,7 @@ impl Premises {
             // What has been read cannot be unread, nor a number undrawn, nor a description untold.
             used: _,
             used_bytes: _,
+            may_read_any_table: _,
             drawn: _,
             preparations: _,
             holder: _,

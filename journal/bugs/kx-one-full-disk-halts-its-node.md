@@ -6,7 +6,7 @@ Status: mended
 
 **Cause.** One full disk stops no writes, and a follower took whatever its leader logged.
 
-**Fix.** In the last eighth of its reserve, such a node hands over its leads and takes no entries. It catches up once there is room. If the whole cluster is full, or another node dies, it is needed and takes entries again.
+**Fix.** In the last eighth of its reserve, such a node hands over its leads and takes no entries. It catches up once there is room. If the whole cluster is full, or another node dies, it is needed and takes entries again, [as far as they fit](kx-backlog-fills-a-full-disk.md).
 Room that is only claimed does not count here: a node that had stopped for a rollback's claim would never see the commit that releases it.
 
 **What remains.** It halts if another program takes the last of the disk. While it waits it applies no `DROP` either, so the room must come from outside.

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use base::{GroupId, Host, NodeId};
@@ -30,6 +30,7 @@ pub struct Commons {
     is_cut_off: AtomicBool,
     is_damaged: AtomicBool,
     is_out_of_room: AtomicBool,
+    catch_up_bytes: AtomicU64,
     is_slow: AtomicBool,
     slowness: Mutex<Option<Sickness>>,
     boards: Mutex<Vec<Arc<Mutex<Board>>>>,
@@ -79,6 +80,7 @@ impl Commons {
             is_cut_off: AtomicBool::default(),
             is_damaged: AtomicBool::default(),
             is_out_of_room: AtomicBool::default(),
+            catch_up_bytes: u64::MAX.into(),
             is_slow: AtomicBool::default(),
             slowness: Mutex::default(),
             boards: Mutex::default(),
@@ -127,6 +129,17 @@ impl Commons {
 
     pub(crate) fn is_out_of_room(&self) -> bool {
         self.is_out_of_room.load(Relaxed)
+    }
+
+    /// Says how many bytes of entries its replicas that are behind may take, until it is next called.
+    pub fn allow_catching_up(&self, bytes: u64) {
+        self.catch_up_bytes.store(bytes, Relaxed);
+    }
+
+    /// Takes `bytes` from that allowance, if so many are left.
+    pub(crate) fn may_catch_up_by(&self, bytes: u64) -> bool {
+        let take = |left: u64| left.checked_sub(bytes);
+        (self.catch_up_bytes.fetch_update(Relaxed, Relaxed, take)).is_ok()
     }
 
     /// Why this node avoids leading, if it does.

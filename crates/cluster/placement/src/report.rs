@@ -18,6 +18,8 @@ use crate::{Bulletin, ClusterMap, Holdings, Inventory, Profile, ShardReport, Vit
 
 /// A node that is cut off from a whole cluster names only this many of its peers.
 const MAX_UNREACHABLE: usize = 16;
+/// How many bytes of disk a byte of the log's entries may take: in the log, in the store, and as much to spare.
+const ENTRY_GROWTH: u64 = 4;
 
 /// For the oracle's group and the map's, the term and index of an entry that it has committed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -250,6 +252,7 @@ impl Reporter {
         if let Some(holdings) = holdings {
             assert!(self.0.holdings.set(holdings).is_ok(), "a node starts once");
         }
+        self.heed_room();
         let Profile { name, role, .. } = self.profile();
         tracing::debug!(name, %role, "started");
     }
@@ -285,23 +288,28 @@ impl Reporter {
         if let Some(medium) = self.0.medium.get() {
             report.add_state_of(&**medium);
             self.bulletin().note_disk(report.headroom());
-            if let Some(commons) = self
-                .commons()
-                .filter(|_| report.profile.role == crate::Role::Data)
-            {
-                commons.set_out_of_room(self.is_alone_out_of_room(&**medium));
-            }
         }
+        self.heed_room();
         report
     }
 
-    /// Once the cluster is full, every replica is needed for the drops and rollbacks that make room. Claims
-    /// do not count here, since only further entries could release them.
-    fn is_alone_out_of_room(&self, medium: &dyn storage::Medium) -> bool {
+    /// Keeps a data node's replicas from filling its disk. Claims do not count here, since only further
+    /// entries could release them.
+    fn heed_room(&self) {
+        let (crate::Role::Data, Some(medium), Some(commons)) =
+            (self.0.profile.role, self.0.medium.get(), self.commons())
+        else {
+            return;
+        };
+        let free_bytes = (medium.space_once_flushed()).map_or(u64::MAX, |it| it.free_bytes);
         let floor_bytes = storage::Floor::Last.bytes(medium.account().reserve_bytes()) / 2;
-        (medium.space_once_flushed()).is_some_and(|it| it.free_bytes < floor_bytes)
-            && self.bulletin().cluster_room() < crate::Room::Full
-            && !base::planted!("follow-until-the-disk-is-full")
+        // Once the cluster is full, every replica is needed for the drops and rollbacks that make room.
+        commons.set_out_of_room(
+            free_bytes < floor_bytes
+                && self.bulletin().cluster_room() < crate::Room::Full
+                && !base::planted!("follow-until-the-disk-is-full"),
+        );
+        commons.allow_catching_up(free_bytes.saturating_sub(floor_bytes / 2) / ENTRY_GROWTH);
     }
 
     pub fn commons(&self) -> Option<&Commons> {

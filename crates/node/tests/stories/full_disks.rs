@@ -138,6 +138,34 @@ fn it_takes_part_again_if_another_node_dies() {
 }
 
 #[test]
+fn but_it_takes_no_backlog_that_would_fill_its_disk() {
+    tell_catching(&["catch-up-until-the-disk-is-full"], async |cluster| {
+        fill(cluster).await;
+        let config = cluster.config(DATA[0]);
+        let full = cluster.launch(DATA[0], config).await.unwrap();
+        let applied = || Vec::from_iter(full.replica_statuses().iter().map(|it| it.applied));
+        cluster.settled().await;
+        leave_free(cluster, &DATA[..1], 10).await;
+        cluster.settled().await;
+        let before = applied();
+        let notes = "CREATE TABLE notes AS SELECT generate_series(1, 2400) id, repeat('x', 10000)";
+        cluster.connect().await.query(notes).await.unwrap();
+        assert_eq!(applied(), before);
+
+        cluster.crash(&DATA[1..2]);
+        cluster.sim.sleep(Duration::from_secs(20)).await;
+        assert_eq!(applied(), before);
+
+        cluster.start(&DATA[1..2]);
+        cluster.sim.sleep(Duration::from_secs(20)).await;
+        add_to_every_row(cluster).await;
+        assert_eq!(count(cluster).await, [20, 40]);
+        leave_free(cluster, &DATA[..1], 5000).await;
+        cluster.admin().may_stop(DATA[1], A_WHILE).await.unwrap();
+    });
+}
+
+#[test]
 fn a_node_that_restarts_during_a_large_transaction_keeps_room_to_roll_it_back() {
     tell_catching(&["forget-a-rollbacks-room"], async |cluster| {
         cluster.found().await;

@@ -16,6 +16,9 @@ use crate::configuration::Configuration;
 use crate::log;
 use crate::message::{Ballot, Body, Condition, Envelope, MAX_COUNT, Message, Position};
 
+/// A replica that is behind by no more than this needs no allowance to catch up.
+const SMALL_BACKLOG_BYTES: usize = 256 << 10;
+
 impl Group {
     pub(super) fn take_message(&mut self, peer: NodeId, term: Term, message: Message) {
         if !(1..MAX_COUNT).contains(&term.0) || !self.is_acceptable(term, &message) {
@@ -122,11 +125,15 @@ impl Group {
     fn is_acceptable(&self, term: Term, message: &Message) -> bool {
         let log = &self.raft.raft_log;
         match message {
-            Message::Append { after, entries, .. } => {
+            Message::Append {
+                after,
+                entries,
+                commit,
+            } => {
                 is_sequence(*after, entries, term)
                     && entries.iter().all(is_sound)
                     && self.has_room_for_entries()
-                    && !self.context.commons.is_out_of_room()
+                    && self.has_disk_for(entries, *commit)
             }
             Message::Appended { index } => *index <= log.last_index(),
             Message::Rejected { index, hint } => hint.index.max(*index) <= log.last_index(),
@@ -138,6 +145,17 @@ impl Group {
             }
             _ => true,
         }
+    }
+
+    /// A leader refuses new writes once most disks are full, but nothing bounds what has committed already.
+    fn has_disk_for(&self, entries: &[storage::Entry], commit: u64) -> bool {
+        let commons = &self.context.commons;
+        let committed = entries.iter().take_while(|it| it.index <= commit);
+        let backlog_bytes: usize = committed.map(log::size).sum();
+        let keeps_up = backlog_bytes <= SMALL_BACKLOG_BYTES
+            && entries.last().is_none_or(|it| it.index >= commit)
+            || base::planted!("catch-up-until-the-disk-is-full");
+        !commons.is_out_of_room() && (keeps_up || commons.may_catch_up_by(backlog_bytes as u64))
     }
 
     /// A replica with no usable store acknowledges nothing. So the other follower has every

@@ -11,7 +11,7 @@ use crate::{CommonBody, Given, Keys, Method, Node, Operator, PlanContext, Root, 
 pub enum Basis {
     /// A query that locks one row by its key, and reads nothing else.
     OneKey,
-    /// It reads no row but by locking or changing it.
+    /// It reads no row but by locking or changing it, and no routine reads from its snapshot.
     NamedKeys,
     Snapshot,
 }
@@ -23,22 +23,22 @@ impl Basis {
             .iter()
             .map(|table| match &table.body {
                 CommonBody::Query(node) => reads(node),
-                CommonBody::Write(write) => Self::of_write(write) == Self::Snapshot,
+                CommonBody::Write(write) => Self::of_write(write, plan_context) == Self::Snapshot,
             });
         let mut nested = nested.chain(plan_context.subqueries.iter().map(|it| reads(&it.node)));
         let is_alone = plan_context.common_tables.is_empty() && plan_context.subqueries.is_empty();
         match root {
-            _ if nested.any(|reads| reads) => Self::Snapshot,
+            _ if plan_context.reentry.lends_snapshot || nested.any(|reads| reads) => Self::Snapshot,
             Root::Query(node) | Root::Declare(node, _) if reads(node) => Self::Snapshot,
             Root::Query(node) | Root::Declare(node, _) if is_alone && locks_one_key(node) => {
                 Self::OneKey
             }
-            Root::Write(write) => Self::of_write(write),
+            Root::Write(write) => Self::of_write(write, plan_context),
             _ => Self::NamedKeys,
         }
     }
 
-    pub(crate) fn of_write(write: &Write) -> Self {
+    pub(crate) fn of_write(write: &Write, plan_context: &PlanContext) -> Self {
         let source = match &write.method {
             Method::Insert(insert) => match &insert.given {
                 Given::Found(rows) => Some(rows),
@@ -52,7 +52,10 @@ impl Basis {
             Method::Merge(rows, _) => Some(rows),
         };
         // A lock on a row that the statement has overwritten is shown the snapshot's version.
-        match write.overlap.is_locked || source.is_some_and(reads) {
+        match write.overlap.is_locked
+            || plan_context.reentry.lends_snapshot
+            || source.is_some_and(reads)
+        {
             true => Self::Snapshot,
             false => Self::NamedKeys,
         }

@@ -195,6 +195,6 @@ pub fn lone_query(query: &Relation, catalog: &Rc<Catalog>) -> Planned<(Node, Pla
 pub fn lone_write(write: binder::Write, catalog: &Rc<Catalog>) -> Planned<(Write, PlanContext)> {
     let mut planner = Planner::new(catalog, 0..0, Uses::default());
     let (write, mut plan_context) = (planner.write(write, false)?, planner.finish()?);
-    plan_context.basis = Basis::of_write(&write);
+    plan_context.basis = Basis::of_write(&write, &plan_context);
     Ok((write, plan_context))
 }

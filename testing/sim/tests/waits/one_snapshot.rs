@@ -395,3 +395,28 @@ fn a_statement_that_names_all_of_its_rows_is_not_run_again() {
         });
     }
 }
+
+#[test]
+fn a_row_that_is_named_by_its_key_is_of_the_snapshot_that_a_stable_function_reads() {
+    let functions = "CREATE FUNCTION total() RETURNS int STABLE LANGUAGE sql AS 'TABLE other';
+        CREATE FUNCTION totals() RETURNS SETOF int STABLE LANGUAGE sql AS 'TABLE other';
+        CREATE FUNCTION restate() RETURNS trigger STABLE LANGUAGE plpgsql
+            AS 'BEGIN new.n := (TABLE other); RETURN new; END';
+        CREATE TRIGGER restate BEFORE UPDATE OF owner ON t FOR EACH ROW EXECUTE FUNCTION restate()";
+    for sql in [
+        "SELECT 150 + n - total() FROM t WHERE id = 1 FOR UPDATE",
+        "SELECT 150 + n - it FROM t, totals() it WHERE id = 1 FOR UPDATE OF t",
+        "UPDATE t SET n = total() WHERE id = 1 RETURNING n",
+        "UPDATE t SET owner = 8 WHERE id = 1 RETURNING n",
+        "DELETE FROM t WHERE id = 1 RETURNING total()",
+        "INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET n = total() RETURNING n",
+        "WITH it AS (UPDATE t SET n = n WHERE id = 1 RETURNING n) SELECT 150 + n - total() FROM it",
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first(functions).await;
+            pair.first("BEGIN; UPDATE t SET n = 150 WHERE id = 1; UPDATE other SET n = 150")
+                .await;
+            assert_eq!(pair.waiting(sql, "COMMIT").await, "150", "{sql}");
+        });
+    }
+}

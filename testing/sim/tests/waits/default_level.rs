@@ -149,6 +149,56 @@ fn a_lock_and_a_read_in_one_statement_count_in_either_order() {
 }
 
 #[test]
+fn a_lock_that_a_function_takes_counts_for_its_callers_later_reads() {
+    let statements = [
+        format!("SELECT ({SUM}) FROM lock_it()"),
+        "SELECT (SELECT sum(amount) FROM entries WHERE account = it) FROM lock_it() it".to_owned(),
+        format!("WITH l AS MATERIALIZED (SELECT lock_it()) SELECT ({SUM}) FROM l"),
+        "SELECT lock_it() * total()".to_owned(),
+        "SELECT total() FROM lock_it()".to_owned(),
+        format!("INSERT INTO owners SELECT ({SUM}) FROM lock_it() RETURNING id"),
+    ];
+    for lock in [FOR_UPDATE, ADVISE, "LOCK accounts"] {
+        let functions = format!(
+            "CREATE FUNCTION lock_it() RETURNS int LANGUAGE sql AS '{lock}; SELECT 1';
+            CREATE FUNCTION total() RETURNS bigint STABLE LANGUAGE sql AS '{SUM}'"
+        );
+        for sql in &statements {
+            for (begin, answers) in [("SELECT 1", &["0"][..]), (BEGIN, &["0", "40001"])] {
+                tell_unnamed(async |pair| {
+                    pair.first(&functions).await;
+                    pair.second(begin).await;
+                    pair.first(&format!("BEGIN; {FOR_UPDATE}; {ADVISE}")).await;
+                    let answer = pair.waiting(sql, &format!("{WITHDRAW}; COMMIT")).await;
+                    assert!(
+                        answers.contains(&&*answer),
+                        "{lock}; {begin}; {sql}: {answer}"
+                    );
+                });
+            }
+        }
+    }
+}
+
+#[test]
+fn but_not_for_its_search_for_what_to_lock() {
+    tell_unnamed(async |pair| {
+        let lock = "'SELECT id FROM accounts WHERE id = $1 FOR UPDATE'";
+        pair.first(&format!(
+            "CREATE FUNCTION lock_it(int) RETURNS int LANGUAGE sql AS {lock}"
+        ))
+        .await;
+        pair.second(BEGIN).await;
+        pair.first(&format!("BEGIN; {FOR_UPDATE}")).await;
+        let search = "SELECT lock_it(account) FROM entries";
+        assert_eq!(
+            pair.waiting(search, &format!("{WITHDRAW}; COMMIT")).await,
+            "1"
+        );
+    });
+}
+
+#[test]
 fn a_statement_that_fails_for_its_reads_keeps_no_session_lock() {
     let sql = "SELECT balance, pg_advisory_lock(1) FROM accounts WHERE id = 1";
     let pay = "UPDATE accounts SET balance = 5 WHERE id = 1; COMMIT";

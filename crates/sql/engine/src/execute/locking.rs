@@ -3,9 +3,12 @@
 //! What it reads must hold after its last lock, whichever came first (`coordinator::LockingReads`). Two
 //! things are exempt, as at READ COMMITTED. One is its search for the rows to lock, which must come
 //! first. The other is the locks that its own writes take, or nobody could store the sum of a busy table.
+//!
+//! An explicit lock that its function takes counts for the reads that follow it. Any earlier one may be
+//! the search for what to lock. Triggers belong to its writes.
 
 use std::borrow::Cow;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
 use base::Key;
 use catalog::Catalog;
@@ -18,13 +21,16 @@ use crate::{Cause, Failure};
 #[derive(Default)]
 pub struct Locking {
     reads: LockingReads,
+    /// Whether it has asked for a lock itself, and not only through a function.
+    has_own_lock: Cell<bool>,
     /// The session locks that it has taken, and has yet to tell its client of.
     session_locks: RefCell<Vec<(Key, Mode)>>,
 }
 
 impl Locking {
     pub fn of(plan_context: &PlanContext, txn: &Transaction) -> Option<Box<Self>> {
-        (plan_context.takes_explicit_locks && txn.has_fences()).then(Box::default)
+        let may_lock = plan_context.takes_explicit_locks || plan_context.reentry.is_between_rows;
+        (may_lock && txn.has_fences()).then(Box::default)
     }
 }
 
@@ -39,6 +45,12 @@ impl Context<'_> {
 
     /// For each lock that it has just been given or refused.
     pub(super) fn note_explicit_lock(&self) {
+        self.session_state.calls.count_explicit_lock();
+        (self.run.locking.as_ref()).inspect(|it| it.has_own_lock.set(true));
+        self.fence_later_reads();
+    }
+
+    pub(super) fn fence_later_reads(&self) {
         (self.run.locking.as_ref()).inspect(|it| it.reads.note_lock(&self.run.reader));
     }
 
@@ -128,6 +140,7 @@ impl Context<'_> {
         mut outcome: Result<T, Failure>,
     ) -> Result<T, Failure> {
         if outcome.is_ok()
+            && locking.has_own_lock.get()
             && let Err(error) = locking.reads.check(&self.run.reader).await
         {
             outcome = Err(error.into());

@@ -265,6 +265,9 @@ fn with_settings(
 }
 
 fn request<'a>(step: Step<'a>, session_state: &'a SessionState) -> Request<'a> {
+    if let Step::Run(Command::Lock(_)) = step {
+        session_state.calls.count_explicit_lock();
+    }
     let is_nowait = matches!(step, Step::Run(Command::Lock(lock)) if lock.is_nowait);
     Request {
         step,

@@ -32,6 +32,8 @@ pub struct Calls {
     cursors: RefCell<BTreeMap<Rc<str>, Rc<RefCell<Cursor>>>>,
     unnamed_cursors: Cell<u64>,
     pub client_cursors: ClientCursors,
+    /// How many explicit locks the session has been given or refused.
+    explicit_locks: Cell<u64>,
     /// What all the rows that they hold take together.
     held_bytes: OnceCell<Rc<Cell<usize>>>,
 }
@@ -84,6 +86,14 @@ impl Calls {
         self.is_transaction_new.set(false);
     }
 
+    pub fn count_explicit_lock(&self) {
+        self.explicit_locks.update(|count| count + 1);
+    }
+
+    pub fn explicit_locks(&self) -> u64 {
+        self.explicit_locks.get()
+    }
+
     pub fn save(&self) -> SavedCalls {
         let save = |(name, cursor): (&Rc<str>, &Rc<RefCell<Cursor>>)| SavedCursor {
             name: name.clone(),
@@ -105,6 +115,8 @@ impl Calls {
             // A run's frames and rows take their shares of these with them.
             stack: _,
             held_bytes: _,
+            // It is only ever compared across one call.
+            explicit_locks: _,
             // These change only between statements.
             is_alone: _,
             is_transaction_new: _,

@@ -303,8 +303,12 @@ impl Context<'_> {
             collation: None,
             sponsor: None,
         };
+        let locks_before = self.session_state.calls.explicit_locks();
         let outcome = nest.invoke(invocation).await;
         txn.resume_statement(suspended);
+        if firing.is_none() && self.session_state.calls.explicit_locks() > locks_before {
+            self.fence_later_reads();
+        }
         outcome
     }
 }

@@ -21,6 +21,7 @@ mod explicit_locks;
 mod expr;
 mod fast_path;
 mod footprint;
+mod hidden_calls;
 mod interplay;
 mod node;
 mod outline;

@@ -1,9 +1,13 @@
 //! Tells whether other statements may run in the middle of one: those of its routines and triggers.
 
-use binder::algebra::{CommonTableBody, Nested};
+use std::collections::BTreeSet;
+
+use binder::algebra::{CommonTableBody, Nested, Relation};
 use binder::{Deed, Work, WriteKind};
 use catalog::{Catalog, Oid, Table, TriggerEvent, TriggerLevel, TriggerTiming};
 use types::Expr;
+
+use crate::hidden_calls::{calls_in, may_call_volatile};
 
 #[derive(Clone, Copy, Default)]
 pub struct Reentry {
@@ -13,14 +17,16 @@ pub struct Reentry {
     pub lends_snapshot: bool,
     /// Whether any is volatile and runs between its rows, and so must see those written so far.
     pub is_between_rows: bool,
-    /// Whether any is volatile.
+    /// Whether any is volatile. If the statement writes or locks, one that may call such a routine counts too.
     pub has_effects: bool,
 }
 
 impl Reentry {
     /// That of a statement's queries. Each of its writes adds its own.
     pub(crate) fn of_queries(work: &mut Work, nested: &mut Nested, catalog: &Catalog) -> Self {
-        let (mut reentry, mut unseen) = (Self::default(), Vec::from_iter(work.relation_mut()));
+        let mut writes_or_locks = matches!(work, Work::Write(_))
+            || (nested.common_tables.iter()).any(|it| matches!(it.body, CommonTableBody::Write(_)));
+        let (mut calls, mut unseen) = (BTreeSet::new(), Vec::from_iter(work.relation_mut()));
         unseen.extend(nested.subqueries.iter_mut().map(|it| &mut it.relation));
         unseen.extend(
             nested
@@ -32,8 +38,16 @@ impl Reentry {
                 }),
         );
         while let Some(relation) = unseen.pop() {
-            reentry.add_calls(relation.exprs_mut().into_iter().map(|it| &*it), catalog);
+            writes_or_locks |= matches!(relation, Relation::Lock(_));
+            calls.extend(calls_in(relation.exprs_mut().into_iter().map(|it| &*it)));
             unseen.extend(relation.inputs_mut());
+        }
+        let mut reentry = Self::default();
+        for oid in calls {
+            match writes_or_locks {
+                true => reentry.add_routine(oid, true, catalog),
+                false => reentry.add_by_label(oid, true, catalog),
+            }
         }
         reentry
     }
@@ -74,6 +88,13 @@ impl Reentry {
     }
 
     fn add_routine(&mut self, oid: Oid, is_between_rows: bool, catalog: &Catalog) {
+        self.add_by_label(oid, is_between_rows, catalog);
+        if !self.is_between_rows && may_call_volatile(oid, catalog) {
+            (self.has_effects, self.is_between_rows) = (true, is_between_rows);
+        }
+    }
+
+    fn add_by_label(&mut self, oid: Oid, is_between_rows: bool, catalog: &Catalog) {
         let is_volatile = catalog.routine(oid).is_none_or(|it| it.is_volatile());
         self.add(Self {
             happens: true,
@@ -88,14 +109,8 @@ impl Reentry {
         exprs: impl IntoIterator<Item = &'e Expr>,
         catalog: &Catalog,
     ) {
-        let mut unseen = Vec::from_iter(exprs);
-        while let Some(expr) = unseen.pop() {
-            unseen.extend(expr.operands());
-            if let Expr::Apply(operation, _) = expr
-                && let Some(call) = operation.routine()
-            {
-                self.add_routine(Oid(call.oid), true, catalog);
-            }
+        for oid in BTreeSet::from_iter(calls_in(exprs)) {
+            self.add_routine(oid, true, catalog);
         }
     }
 

@@ -31,6 +31,7 @@ use types::Expr;
 pub use estimate::{Estimate, FEW_ROWS, guessed_share};
 
 use crate::expr::{Id, Ids, columns_of, suits_any_row};
+use crate::hidden_calls::{calls_in, may_call_volatile};
 use crate::tree::{Ordered, Shaped, Tree};
 use crate::{Forecast, JoinKind, Node, Operator, Planner};
 
@@ -238,7 +239,10 @@ impl Planner {
         };
         let has_effects = locks
             || operator.inputs().iter().any(|input| input.has_effects)
-            || operator.exprs().iter().any(|expr| self.is_volatile(expr));
+            || operator.exprs().iter().any(|expr| self.is_volatile(expr))
+            || self.plan_context.reentry.is_between_rows
+                && (calls_in(operator.exprs()).into_iter())
+                    .any(|it| may_call_volatile(it, self.catalog()));
         let built = Built {
             node: Node {
                 operator,

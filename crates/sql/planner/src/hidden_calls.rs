@@ -1,0 +1,112 @@
+//! Tells whether a routine that is not volatile may call one that is, as PostgreSQL allows.
+//!
+//! A quoted body is bound only as it runs. So every word in it counts as a call of all the functions
+//! and views of that name, in any schema. A false alarm costs only speed.
+
+use std::collections::BTreeSet;
+
+use catalog::{Body, Catalog, Oid, Routine, RoutineKind, RoutineType, Support};
+use types::Expr;
+
+/// As in PostgreSQL, a longer name is cut short.
+const MAX_NAME_BYTES: usize = 63;
+/// With these, PL/pgSQL runs a query that need not be in its body.
+const INDIRECTIONS: [&str; 3] = ["execute", "fetch", "move"];
+
+pub(crate) fn may_call_volatile(routine: Oid, catalog: &Catalog) -> bool {
+    let (mut seen, mut unseen) = (BTreeSet::new(), vec![routine]);
+    // A domain's checks run wherever a value is converted, which takes no mention of its name.
+    for domain in catalog.user_types().filter_map(|it| it.domain()) {
+        let checks = domain.constraints.iter().filter_map(|it| it.condition());
+        unseen.extend(calls_in(checks));
+    }
+    while let Some(oid) = unseen.pop() {
+        if !seen.insert(oid) {
+            continue;
+        }
+        let callees = match (catalog.routine(oid), catalog.view(oid)) {
+            (Some(routine), _) if routine.is_volatile() => return true,
+            (Some(routine), _) => callees_of(routine, catalog),
+            (_, Some(view)) => named_in(&view.query, &[], catalog).map(|mut named| {
+                named.extend(&view.mentions);
+                named.extend(view.sources.iter().map(|it| it.relation));
+                named
+            }),
+            _ => continue,
+        };
+        match callees {
+            Some(callees) => unseen.extend(callees),
+            None => return (catalog.routines()).any(|it| it.is_volatile() && is_for_queries(it)),
+        }
+    }
+    false
+}
+
+/// The routines that these call directly.
+pub(crate) fn calls_in<'e>(exprs: impl IntoIterator<Item = &'e Expr>) -> Vec<Oid> {
+    let (mut calls, mut unseen) = (Vec::new(), Vec::from_iter(exprs));
+    while let Some(expr) = unseen.pop() {
+        unseen.extend(expr.operands());
+        if let Expr::Apply(operation, _) = expr {
+            calls.extend(operation.routine().map(|it| Oid(it.oid)));
+        }
+    }
+    calls
+}
+
+/// The objects that it may use directly, or `None` if it may use any.
+fn callees_of(routine: &Routine, catalog: &Catalog) -> Option<Vec<Oid>> {
+    let defaults = routine.parameters.iter().flat_map(|it| &it.default);
+    let mut callees = calls_in(defaults.map(|it| &it.0));
+    match &routine.body {
+        Body::PlPgSql(text) => callees.extend(named_in(text, &INDIRECTIONS, catalog)?),
+        Body::Sql(text) => callees.extend(named_in(text, &[], catalog)?),
+        Body::Standard {
+            text,
+            mentions,
+            bindings,
+            ..
+        } => {
+            callees.extend(named_in(text, &[], catalog)?.iter().chain(mentions));
+            callees.extend(
+                bindings
+                    .iter()
+                    .flat_map(|it| &it.sources)
+                    .map(|it| it.relation),
+            );
+        }
+        Body::Aggregate(it) => {
+            for support in it.finish.iter().chain([&it.transition]) {
+                if let Support::Routine(oid) = support {
+                    callees.push(*oid);
+                }
+            }
+        }
+    }
+    Some(callees)
+}
+
+/// The functions and views whose names are in `text`. `None` if it has a name with an escape, or any
+/// of the `indirections`.
+fn named_in(text: &str, indirections: &[&str], catalog: &Catalog) -> Option<Vec<Oid>> {
+    let folded = text.to_ascii_lowercase();
+    let is_between = |it: char| it.is_ascii() && !it.is_alphanumeric() && !"_$".contains(it);
+    let mut names = BTreeSet::new();
+    for name in folded.split(is_between).chain(text.split('"')) {
+        base::effort::progress(MAX_NAME_BYTES + name.len());
+        names.insert(&name[..name.floor_char_boundary(MAX_NAME_BYTES)]);
+    }
+    let has_escape = folded.contains("\"\"") || folded.contains("u&\"");
+    if has_escape || indirections.iter().any(|it| names.contains(it)) {
+        return None;
+    }
+    let routines = names.iter().flat_map(|it| catalog.routines_named(it));
+    let routines = routines.filter(|it| is_for_queries(it)).map(|it| it.oid);
+    let views = (catalog.views()).inspect(|_| base::effort::progress(MAX_NAME_BYTES));
+    let views = views.filter(|it| names.contains(&*it.name));
+    Some(routines.chain(views.map(|it| it.oid)).collect())
+}
+
+fn is_for_queries(routine: &Routine) -> bool {
+    routine.kind != RoutineKind::Procedure && routine.returns != RoutineType::Trigger
+}

@@ -98,6 +98,16 @@ impl Effects {
         self.session_locks.borrow_mut().clear();
     }
 
+    /// For a block that is between two transactions, so that no retry will go back past this point.
+    pub fn clear_all_but_commits(&self) {
+        let has_committed = self.has_committed();
+        self.clear();
+        self.tally.set(Tally {
+            has_committed,
+            ..Tally::default()
+        });
+    }
+
     pub fn mark(&self) -> Mark {
         Mark {
             tally: self.tally.get(),

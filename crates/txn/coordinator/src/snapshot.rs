@@ -174,6 +174,22 @@ impl Transaction {
         }
     }
 
+    /// Takes a transaction at READ COMMITTED to the default level, between two of its statements. The
+    /// new snapshot has every version that it has locked or written over, so it could have begun there.
+    pub async fn raise_to_default_level(&mut self) -> Result<(), TxnError> {
+        assert_eq!(self.isolation, Isolation::ReadCommitted);
+        self.refresh().await?;
+        (self.write_basis, self.is_raised) = (crate::WriteBasis::Snapshot, true);
+        self.isolate(Isolation::RepeatableRead);
+        self.fence_reads();
+        Ok(())
+    }
+
+    /// Whether any of its statements has had a snapshot of its own.
+    pub fn has_been_read_committed(&self) -> bool {
+        self.isolation == Isolation::ReadCommitted || self.is_raised
+    }
+
     /// That in which its snapshot was taken.
     pub fn generation(&self) -> Generation {
         self.snapshot.generation

@@ -47,6 +47,8 @@ pub struct Transaction {
     pub(crate) shared: Rc<Shared>,
     pub(crate) id: TxnId,
     pub(crate) isolation: Isolation,
+    /// Whether it began at READ COMMITTED, and has since been raised.
+    pub(crate) is_raised: bool,
     pub(crate) snapshot: Snapshot,
     /// The snapshots to which its peeks will return.
     pub(crate) set_aside: Vec<Snapshot>,
@@ -96,6 +98,7 @@ impl Transaction {
             shared: shared.clone(),
             id,
             isolation: Isolation::RepeatableRead,
+            is_raised: false,
             first_snapshot: snapshot.clone(),
             snapshot,
             set_aside: Vec::new(),

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use binder::definition::{Claim, Hold};
 use catalog::{Catalog, Gate, Oid, SearchPath};
-use coordinator::{IfHeld, Isolation, Transaction};
+use coordinator::{IfHeld, Transaction};
 use planner::Plan;
 
 use super::basis::Basis;
@@ -50,7 +50,7 @@ impl Draft {
     /// At READ COMMITTED, a change may pass a statement that holds no row yet. What that then writes is
     /// in no new index or storage, where the next statement would look for it.
     fn check_own_writes(&self, plan: &Plan, txn: &Transaction) -> Result<(), Failure> {
-        match txn.isolation() == Isolation::ReadCommitted && txn.has_changed_rows() {
+        match txn.has_been_read_committed() && txn.has_changed_rows() {
             true => self.premises.check_written_for(plan),
             false => Ok(()),
         }

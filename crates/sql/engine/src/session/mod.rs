@@ -330,8 +330,9 @@ impl Session {
     ) -> Result<CommandTag, Failure> {
         let is_alone = self.state.block == Block::Idle;
         self.start(prepared.statement())?;
+        let is_procedure = matches!(prepared.statement(), Statement::Call(_) | Statement::Do(_));
         // As in PostgreSQL, a procedure may commit a pipeline's implicit block, but not a query string's.
-        if matches!(prepared.statement(), Statement::Call(_) | Statement::Do(_))
+        if is_procedure
             && matches!(origin, Origin::Bound(_))
             && self.state.block == Block::Implicit
             && self.cursors.is_empty()
@@ -374,10 +375,16 @@ impl Session {
         if let Some(tag) = (self.take_snapshot_for(statement, parameters, lookahead, sink)).await? {
             return Ok(tag);
         }
-        if self.isolation() == Isolation::ReadCommitted {
-            return Box::pin(self.execute_with_restarts(statement, parameters, sink)).await;
+        let tag = match self.isolation() {
+            Isolation::ReadCommitted => {
+                Box::pin(self.execute_with_restarts(statement, parameters, sink)).await?
+            }
+            _ => Box::pin(self.execute_keeping_locks(statement, parameters, sink)).await?,
+        };
+        if is_procedure && lookahead != Lookahead::Sync {
+            Box::pin(self.take_over_from_procedure()).await?;
         }
-        Box::pin(self.execute_keeping_locks(statement, parameters, sink)).await
+        Ok(tag)
     }
 
     /// The rows that the last blind commit brought back, for the [`LateRows`](crate::LateRows) of its

@@ -60,6 +60,28 @@ impl Session {
         self.transaction.insert(transaction)
     }
 
+    /// For the end of a CALL or a DO whose block may go on. If that has begun a transaction, the
+    /// client's next statements must not inherit a level that was chosen only for the procedure.
+    pub(super) async fn take_over_from_procedure(&mut self) -> Result<(), Failure> {
+        let SessionState {
+            calls,
+            variables,
+            effects,
+            ..
+        } = &self.session_state;
+        if calls.is_transaction_new() {
+            self.transaction = None;
+            effects.clear_all_but_commits();
+        }
+        if calls.is_level_lowered() {
+            variables.unname_isolation();
+            if let Some(transaction) = &mut self.transaction {
+                transaction.raise_to_default_level().await?;
+            }
+        }
+        Ok(())
+    }
+
     /// At READ COMMITTED, lets the next statement see all that has been acknowledged by now.
     pub(super) async fn refresh_snapshot(&mut self) -> Result<(), Failure> {
         match &mut self.transaction {

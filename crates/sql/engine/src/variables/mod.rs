@@ -528,6 +528,12 @@ impl Variables {
         (self.is_isolation_named).set(self.current.borrow().is_isolation_named);
     }
 
+    /// Puts the open block at the level of one whose client has named none.
+    pub fn unname_isolation(&self) {
+        self.isolation.set(IsolationLevel::RepeatableRead);
+        self.is_isolation_named.set(false);
+    }
+
     pub fn commit(&self) {
         let lasting = self.lasting.borrow();
         self.committed.replace(lasting.clone());

@@ -26,6 +26,8 @@ pub struct Calls {
     is_alone: Cell<bool>,
     /// Whether a procedure has begun the transaction, and it has touched no data yet.
     is_transaction_new: Cell<bool>,
+    /// Whether the transaction is at READ COMMITTED only because a procedure has begun it.
+    is_level_lowered: Cell<bool>,
     /// See [`confined`](super::confined).
     are_confined: Cell<bool>,
     rules: Cell<Rules>,
@@ -84,6 +86,19 @@ impl Calls {
     pub fn begin_statement(&self, is_alone: bool) {
         self.is_alone.set(is_alone);
         self.is_transaction_new.set(false);
+        self.is_level_lowered.set(false);
+    }
+
+    pub fn is_transaction_new(&self) -> bool {
+        self.is_transaction_new.get()
+    }
+
+    pub fn is_level_lowered(&self) -> bool {
+        self.is_level_lowered.get()
+    }
+
+    pub(super) fn set_level_lowered(&self, is_lowered: bool) {
+        self.is_level_lowered.set(is_lowered);
     }
 
     pub fn count_explicit_lock(&self) {
@@ -120,6 +135,7 @@ impl Calls {
             // These change only between statements.
             is_alone: _,
             is_transaction_new: _,
+            is_level_lowered: _,
             are_confined: _,
             rules: _,
         } = self;

@@ -202,8 +202,8 @@ impl Nest<'_> {
         self.begin_transaction(chains).await
     }
 
-    /// No retry can go back past a commit. So unless the client has named a level, what follows runs
-    /// at READ COMMITTED, where each statement is retried by itself.
+    /// No retry can go back past a commit. So unless the client has named a level, the rest of the call
+    /// runs at READ COMMITTED, where each statement is retried by itself.
     async fn begin_transaction(&mut self, chains: bool) -> Result<(), Failure> {
         let (host, session_state, variables) = (
             &self.executor.host,
@@ -213,13 +213,14 @@ impl Nest<'_> {
         if !chains {
             variables.open_block();
         }
-        let level = variables
-            .named_isolation()
-            .unwrap_or(IsolationLevel::ReadCommitted);
+        let named = variables.named_isolation();
+        let is_lowered = named.is_none() || chains && session_state.calls.is_level_lowered();
         session_state
             .block_time
             .set(types::time::Timestamp::from_unix(host.wall_clock()));
-        self.begin_at(level).await
+        (self.begin_at(named.unwrap_or(IsolationLevel::ReadCommitted))).await?;
+        session_state.calls.set_level_lowered(is_lowered);
+        Ok(())
     }
 
     /// Replaces a transaction that has done nothing.
@@ -236,6 +237,7 @@ impl Nest<'_> {
             .borrow_mut()
             .start(self.executor.host.now());
         session_state.calls.set_transaction_new(true);
+        session_state.calls.set_level_lowered(false);
         *self.txn = self.executor.coordinator.begin().await?;
         self.txn.isolate(match level {
             IsolationLevel::ReadUncommitted | IsolationLevel::ReadCommitted => {

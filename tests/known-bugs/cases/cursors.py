@@ -22,3 +22,26 @@ def a_statement_that_fetches_further_from_a_join_that_writes_outlasts_a_race(db)
     credit = waiting(session.error, "UPDATE t SET n = n + due FROM step('c') due WHERE owner = 2")
     other("COMMIT")
     expect(not credit.result(), f"a statement at READ COMMITTED got {credit.result()}")
+
+
+@case("lost")
+def a_retry_credits_only_what_its_cursor_has_charged(db):
+    """A run that is undone takes its cursor's writes with it, wherever in the query they were."""
+    session, other = db.session(), db.session()
+    session(
+        STEP,
+        "CREATE TABLE t (id int PRIMARY KEY, owner int UNIQUE, n int); INSERT INTO t VALUES (1, 1, 0), (2, 2, 0)",
+        "CREATE FUNCTION charge() RETURNS int LANGUAGE sql AS 'UPDATE t SET n = n - 5 WHERE id = 1 RETURNING 5'",
+        "CREATE FUNCTION quietly(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN charge(); END'",
+    )
+    at_the_second_row = "SELECT CASE WHEN g > 1 THEN {} END FROM generate_series(1, 2) g; MOVE c".format
+    for paid in "(SELECT charge())", "quietly(g)":
+        for query in f"SELECT {paid} FROM generate_series(1, 1) g", at_the_second_row(paid):
+            session("UPDATE t SET n = 0", "BEGIN ISOLATION LEVEL READ COMMITTED", f"DECLARE c CURSOR FOR {query}")
+            other("BEGIN", "UPDATE t SET n = n + 1 WHERE id = 2")
+            credit = waiting(session.error, "UPDATE t SET n = n + due FROM step('c') due WHERE owner = 2")
+            other("COMMIT")
+            error = credit.result()
+            left = session("COMMIT", "SELECT n FROM t ORDER BY id")
+            is_refused = "MOVE" in query and error == "40001"
+            expect(left == ([(0,), (1,)] if is_refused else [(-5,), (6,)]), f"{query} got {error}, and left {left}")

@@ -124,9 +124,14 @@ impl Reading {
 
     /// `None` if the rest of its query has no effects, so that its rows need never be made again.
     pub(super) fn bookmark(&mut self) -> Option<Bookmark> {
-        let stream = Some(&mut self.rows.stream).filter(|it| it.may_have_effects())?;
-        // A run keeps the results of these apart from its streams.
-        let is_shared = !stream.is_unopened() && self.run.plan_context.nests_effects();
+        let (stream, plan_context) = (&mut self.rows.stream, &self.run.plan_context);
+        // A run keeps the results of subqueries apart from its streams, and a stable routine may call
+        // a volatile one. No node need show such effects, and no fork would have them again.
+        let hides_effects = plan_context.nests_effects() || plan_context.reentry.lends_snapshot;
+        if stream.has_ended() || !(stream.has_effects() || hides_effects) {
+            return None;
+        }
+        let is_shared = hides_effects && !stream.is_unopened();
         Some(Bookmark {
             stream: if is_shared {
                 stream.tee()

@@ -45,8 +45,12 @@ impl Stream {
         matches!(self.state, State::Unopened(_))
     }
 
-    pub fn may_have_effects(&self) -> bool {
-        self.node.has_effects && !matches!(self.state, State::Ended)
+    pub fn has_ended(&self) -> bool {
+        matches!(self.state, State::Ended)
+    }
+
+    pub fn has_effects(&self) -> bool {
+        self.node.has_effects
     }
 
     pub fn fork(&mut self) -> Self {

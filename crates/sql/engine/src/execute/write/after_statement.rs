@@ -172,6 +172,11 @@ impl Context<'_> {
             .insert(key.clone()))
     }
 
+    /// For a row that a trigger has said to leave as it is, so that the statement may yet change it.
+    pub(super) fn untouch(&self, key: &Key) {
+        self.run.after_statement.borrow_mut().touched.remove(key);
+    }
+
     pub(in crate::execute) fn has_touched(&self, key: &Key) -> bool {
         self.run.after_statement.borrow().touched.contains(key)
     }

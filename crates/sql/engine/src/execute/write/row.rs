@@ -93,6 +93,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         if self.is_reentrant()
             && !Box::pin(self.fire_before(home, Some(old), Some(&mut new), assigned)).await?
         {
+            self.cx.untouch(&home.table().key_of(old));
             return Ok(None);
         }
         // A trigger has the last word on where the row belongs.
@@ -168,6 +169,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
     async fn delete_from(&mut self, home: Home<'_>, old: &[Value]) -> Result<bool, Failure> {
         self.refuse_if_changed(home, old, "deleted")?;
         if self.is_reentrant() && !Box::pin(self.fire_before(home, Some(old), None, &[])).await? {
+            self.cx.untouch(&home.table().key_of(old));
             return Ok(false);
         }
         self.refuse_if_changed(home, old, "deleted")?;

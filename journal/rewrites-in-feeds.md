@@ -12,7 +12,7 @@ A feed cannot tell them apart. [The first design](change-log.md#rewrites) delete
 | Send nothing | The only one under which every converted copy is right. But each plain copy keeps its old amounts, in silence. Not built |
 | Send nothing to new slots, or behind an option | A program that was written for 0.4.0 makes new slots too. Not built |
 | Replace only the rows whose keys overlap | Under `USING id + 1` that is all of them. Not built |
-| Break a cycle of unique values with a null or a spare value | It sends rows that never were, which the copy's checks may refuse. Not built |
+| Break a cycle of unique values with a null or a spare value | It sends rows that never were, which the copy's checks may refuse. Not built at first. [Later chosen](#a-second-look) |
 | **Only updates that leave a converted copy as it is, and a replacement where there are none** | Chosen |
 
 An update leaves a converted copy alone if it keeps its key and writes the row that now has that key, or if its old key is no longer in the table. So keys in both tables are updated in place, and the rest are paired off.
@@ -34,6 +34,38 @@ Where a publication lacks the kinds of change that a replacement needs, the conv
 
 Some replacements are not shown to be needed. Under a row filter, an update between two different rows would become a wrong insert or delete. Equal rows whose count falls could sometimes be moved through a vacant value.
 The ordering could be done on disk.
+
+## A second look
+
+Several of those claims were wrong, and three kinds of replacement [are now updates](bugs/ix-needless-replacements.md). Of the 100 converted copies, all are left untouched.
+
+| claim | what it missed |
+|---|---|
+| A cycle needs a delete | A row can wait at a spare value. That invents a value, but a delete invents a deletion, and loses data too. The source's own checks say which spares a copy will take |
+| A row filter makes wrong inserts | Only if rows are paired across it. Rows that nobody has need not be paired at all |
+| Equal rows whose count falls | Those that stay can move away and back, and no value need be invented |
+
+These stand, after trying again:
+
+- **The copy that runs the `USING` afterwards.** For `TYPE int USING amount * 100` on an `int`, it is byte for byte a plain copy when the stream arrives, and the two need different results.
+  Where the type widens, an update could carry a value that only the new type reads, and so stall a copy until it has been altered. That was not built. It would give other consumers an old row that never was,
+  and it would hang whoever waits for the copy to catch up before altering it, which is the only safe way to do that on PostgreSQL.
+- **A new serial key.** A copy that has it finds rows by nothing else. An update by our number would leave its own columns on another row, which is worse than losing them.
+- **`json` and no key**, and **a row that only a keyless copy has**, as above.
+- **A new key beside a shifted old one, or the reverse.** Two sets of updates, each with nulls for the other key, would suit copies with either. But Debezium would take those nulls for keys.
+
+## Several steps
+
+[A later step could stop a subscriber](bugs/ix-rewrite-and-a-later-step.md). To log all steps as one, something must remember what a plain copy has for each row.
+
+| option | |
+|---|---|
+| Evaluate each `USING` again from the first storage | Volatile ones would differ, or draw numbers twice. Not built |
+| Join the first storage and the last by key | Fails when a step changes the key, which is the case to mend. Not built |
+| Temporary files | They may be full, and must be sorted again for each step. Not built |
+| **Rows in scratch storage, under the new rows' keys** | Chosen. Savepoints, spills and collection need no new rule |
+
+The plan was to log at the commit. That was a wrong guess: a write that follows may go by the new keys, so the account must already be there. Each step therefore logs all of them, and voids the last account.
 
 ## Wrong guesses
 

@@ -1,15 +1,23 @@
 # A rewrite and a later step of its transaction stop a subscriber
 
-Status: one way is mended, and two are open
+Status: mended, but for two ways that need a write between the steps
 
-**Found by** a tester of [the fix before](ix-rewrite-under-an-old-name.md), which had caused the first way.
+**Found by** a tester of [the fix before](ix-rewrite-under-an-old-name.md), which had caused the first way, and by a tester of the operator's tools.
 
-**How it shows.** A copy that has run the whole migration stops, if after the rewrite that adds, fills and requires a column; retypes another so that its old text cannot be read; or makes the rewritten column the key.
-The second worked in 0.4.0.
+**How it showed.** A copy that had run the whole migration stopped, if after the rewrite that added, filled and required a column; retyped another so that its old text could not be read; or changed the key.
+Most of that worked in 0.4.0. If it dropped the columns that told rows apart, or shifted a key twice, the copy could be wrong in silence.
 
-**Cause.** The updates have the names that the commit leaves, but the values of their own moment.
+**Cause.** The updates had the names that the commit leaves, but the values, the pairing and the order of their own moment.
 
-**Fix.** A column that is added later is now sent only if rows are found by it. Leaving out one that is retyped later was rejected: if the first rewrite changed it, a copy would lack those values in silence.
-A cure must log one rewrite for the whole transaction, at its commit. That was not built, for lack of time.
+**Fix.** [All of a transaction's rewrites are logged as one](../rewrites-in-feeds.md#several-steps), anew after each step that could matter. They suit a copy with the first key or the last.
+If a write has gone by rewritten keys, the account before it must stand. The decoder then converts its rows by the later steps' expressions, and leaves out an update that the last rules would refuse.
 
-**Test.** The last three cases of `tests/known-bugs/cases/feed_rewrites.py`. Two are expected to fail.
+**Still open.** Each stops the subscriber, and changes nothing there.
+
+- The decoder has no session, so it cannot convert by a user's function.
+- A write's row has the new values. If the column then becomes unique, a plain copy may still have that value in another row. To send the conversion first would stop a converted copy, whenever the write is what removed the duplicates.
+  Nor is an account that must stand ordered for a later index. The search leaves such indexes off its plain copies.
+
+**Cost.** A rewrite of a published table stores a further row for each that it changes, and reads the new table once more. Each later step that matters logs the changed rows again.
+
+**Test.** `tests/known-bugs/cases/feed_migrations.py`, of which two cases are expected to fail, and `feed_migration_search.py`.

@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 
-from feeds import expect_alike, subscribed
+from feeds import expect_alike, feed, open_feed, subscribed
 from rig import case, expect
 
 COLUMNS = "id int NOT NULL, code int NOT NULL, amount int"
@@ -100,14 +100,25 @@ def a_copy_that_left_out_the_using_is_converted(db):
         expect_converted(source, copy, TABLES)
 
 
-@case("wrong", control=False, seconds=240)
-def a_copy_of_some_rows_follows_a_rewrite(db):
-    """A row that is published takes the key of one that is not."""
+def follow_some_rows(db, first):
     same, plain = ([Table(shape, ["id"], using) for using in USINGS] for shape in ["keyed", "whole"])
     publication = "FOR TABLE marks, " + ", ".join(f"{it.name} WHERE (code % 3 = 1)" for it in same + plain)
     with subscribed_to(db, same + plain, publication) as (source, copy):
+        source(first)
         copy(*(it.same for it in same), *(it.plain for it in plain))
         expect_converted(source, copy, same + plain, "SELECT id, code, amount FROM {} WHERE code % 3 = 1 ORDER BY 1")
+
+
+@case("wrong", control=False, seconds=240)
+def a_copy_of_some_rows_follows_a_rewrite(db):
+    """A row that is published takes the key of one that is not."""
+    follow_some_rows(db, "SELECT")
+
+
+@case("wrong", control=False, seconds=240)
+def a_copy_of_some_rows_follows_a_rewrite_beside_a_publication_of_all(db):
+    """For that one, each key must be updated in place."""
+    follow_some_rows(db, "CREATE PUBLICATION everything FOR ALL TABLES")
 
 
 @case("lost")
@@ -119,25 +130,37 @@ def a_copy_is_told_nothing_of_columns_that_are_not_published(db):
         expect_untouched(source, copy, [table])
 
 
-@case("wrong", control=False)
-def equal_rows_keep_their_count_through_a_rewrite(db):
-    """Three rows were 10, and two others become 10."""
+def keep_the_count(db, publication):
     schema = "CREATE TABLE same (n int); CREATE TABLE plain (n int)"
     rows = "INSERT INTO same VALUES (0), (1), (1), (10), (10), (10); INSERT INTO plain TABLE same"
-    with subscribed(db, schema, rows) as (source, copy):
+    with subscribed(db, schema, rows, publication) as (source, copy):
         copy("ALTER TABLE same ALTER n TYPE bigint USING n * 10", "ALTER TABLE plain ALTER n TYPE bigint")
         source(*(f"ALTER TABLE {it} ALTER n TYPE bigint USING n * 10" for it in ["same", "plain"]))
         expect_alike(source, copy, "SELECT array(TABLE same ORDER BY 1), array(TABLE plain ORDER BY 1)")
+
+
+@case("wrong", control=False)
+def equal_rows_keep_their_count_through_a_rewrite(db):
+    """Three rows were 10, and two others become 10."""
+    keep_the_count(db, "FOR ALL TABLES")
+
+
+@case("wrong", control=False)
+def equal_rows_are_converted_in_an_archive(db):
+    """That takes nothing but updates."""
+    keep_the_count(db, ARCHIVE)
 
 
 @case("hang")
 def a_copy_that_numbered_its_rows_itself_takes_the_sources_unique_numbers(db):
     """Each server numbers the rows in the order in which it stores them."""
     with subscribed(db, "CREATE TABLE users (id int PRIMARY KEY)", "INSERT INTO users SELECT generate_series(30, 1, -1)") as (source, copy):
-        copy("UPDATE users SET id = id WHERE id % 2 = 0")
+        copy("ALTER TABLE users ADD own int", "UPDATE users SET own = id", "UPDATE users SET id = id WHERE id % 2 = 0")
         for side in copy, source:
             side("ALTER TABLE users ADD number bigserial UNIQUE")
         expect_alike(source, copy, "SELECT count(DISTINCT number) FROM users")
+        kept = copy("SELECT count(*) FROM users WHERE own = id")
+        expect(kept == [(30,)], f"{kept} rows have kept their own values")
 
 
 @case("wrong", control=False)
@@ -196,10 +219,73 @@ def a_rewrite_warns_of_a_publication_that_cannot_carry_it(db):
 
 @case("lost")
 def a_copy_keeps_its_own_columns_though_unique_values_go_round(db):
-    """Open: a copy that left out the USING needs a delete and an insert, and the feed cannot tell this one from that."""
+    """One row of each cycle waits at a spare value."""
     tables = [it for it in TABLES if it.has_cycle]
     with subscribed_to(db, tables) as (source, copy):
         expect_untouched(source, copy, tables)
+
+
+SPARES = {
+    "nullable": ("int", "n"),
+    "short": ("smallint NOT NULL CHECK (code > 0)", "n"),
+    "exact": ("numeric(8, 2) NOT NULL", "n"),
+    "address": ("varchar(40) NOT NULL CHECK (code LIKE '%@%')", "n || '@example.com'"),
+    "token": ("uuid NOT NULL", "md5(n::text)::uuid"),
+    "day": ("date NOT NULL", "date '2020-01-01' + n"),
+    "full": ("int NOT NULL CHECK (code BETWEEN 1 AND 6)", "n"),
+}
+
+
+@case("lost", control=False)
+def spare_values_fit_their_columns(db):
+    """Each table's unique values are reversed. The last has no spare value, so some of its rows are deleted and inserted."""
+    tables = {f"{side}_{kind}": it for side in ["same", "plain"] for kind, it in SPARES.items()}
+    schema = "; ".join(f"CREATE TABLE {name} (n int PRIMARY KEY, code {column} UNIQUE)" for name, (column, _) in tables.items())
+    with subscribed(db, schema, "SELECT", copies=False) as (source, copy):
+        source(*(f"INSERT INTO {name} SELECT 7 - n, {value} FROM generate_series(1, 6) n" for name, (_, value) in tables.items()))
+        catch_up(source, copy)
+        for name, (column, value) in tables.items():
+            plain = f"ALTER TABLE {name} ALTER code TYPE {column.split(' NOT')[0]}"
+            copy(f"ALTER TABLE {name} ADD own int", f"UPDATE {name} SET own = n", plain + f" USING {value}" * name.startswith("same"))
+            source(f"{plain} USING {value}")
+        expect_alike(source, copy, "SELECT " + ", ".join(f"array(SELECT code FROM {name} ORDER BY n)" for name in tables))
+        wiped = [name for name in tables if copy(f"SELECT n FROM {name} WHERE own IS DISTINCT FROM n") and "full" not in name]
+        expect(not wiped, f"{wiped} have lost their own values")
+
+
+@case("lost", seconds=240)
+def a_copy_of_some_rows_that_ran_the_same_rewrite_is_left_as_it_is(db):
+    """A row that is published takes the key of one that is not."""
+    tables = [Table(shape, ["id"], using) for shape in ["keyed", "coded"] for using in USINGS]
+    publication = "FOR TABLE marks, " + ", ".join(f"{it.name} WHERE (amount % 3 > 0)" for it in tables)
+    with subscribed_to(db, tables, publication) as (source, copy):
+        expect_untouched(source, copy, tables)
+
+
+EQUAL_ROWS = "(0), (1), (1), (10), (10), (10)"
+TENFOLD = "ALTER n TYPE bigint USING n * 10"
+
+
+@case("wrong")
+def equal_rows_with_columns_of_their_own_are_not_doubled(db):
+    """No delete could find them."""
+    with subscribed(db, "CREATE TABLE t (n int)", f"INSERT INTO t VALUES {EQUAL_ROWS}") as (source, copy):
+        copy(f"ALTER TABLE t {TENFOLD}, ADD own int DEFAULT 7")
+        source(f"ALTER TABLE t {TENFOLD}")
+        expect_alike(source, copy, "SELECT n FROM t ORDER BY n")
+
+
+@case("lost", control=False)
+def a_feed_without_deletes_has_the_new_values_of_a_keyless_log_with_json(db):
+    """A subscriber that ran the same must pass over them. Where it would compare json, the old row has none."""
+    schema = "CREATE TABLE late (n int, body json); CREATE TABLE early (body json, n int)"
+    with subscribed(db, schema, "INSERT INTO late VALUES (1, '{}'); INSERT INTO early VALUES ('[]', 2)", ARCHIVE) as (source, copy):
+        open_feed(source)
+        for side in copy, source:
+            side(f"ALTER TABLE late {TENFOLD}", f"ALTER TABLE early {TENFOLD}")
+        edits = feed(source)
+        expect(edits == [("U", ("1", "{}"), ("10", "{}")), ("U", (None, "2"), ("[]", "20"))], f"the feed has {edits}")
+        expect_alike(source, copy, "SELECT late::text, early::text FROM late, early")
 
 
 @case("lost")
@@ -238,35 +324,3 @@ def a_copy_may_run_two_migrations_before_its_source_runs_the_first(db):
         for side in copy, source:
             side("ALTER TABLE fees ALTER amount TYPE bigint USING amount * 100", "ALTER TABLE fees RENAME amount TO cents")
         expect_alike(source, copy, "TABLE fees")
-
-
-CENTS = "ALTER TABLE t ALTER amount TYPE bigint USING amount * 100"
-
-
-def migrate_in_steps(db, *steps):
-    schema = "CREATE TABLE t (id int PRIMARY KEY, code int NOT NULL, amount int)"
-    with subscribed(db, schema, "INSERT INTO t SELECT n, n, n FROM generate_series(1, 4) n") as (source, copy):
-        for side in copy, source:
-            side("; ".join(steps))
-        expect_alike(source, copy, "TABLE t ORDER BY 1")
-
-
-@case("hang")
-def a_rewrite_may_precede_a_column_that_is_added_filled_and_required(db):
-    """Its updates say nothing of that column."""
-    fill = "UPDATE t SET currency = 'EUR'"
-    migrate_in_steps(db, CENTS, "ALTER TABLE t ADD currency text", fill, "ALTER TABLE t ALTER currency SET NOT NULL")
-
-
-@case("hang")
-def a_rewrite_may_precede_another_columns_change_of_type(db):
-    """Open: its updates have the other column's old values, which the new type cannot read."""
-    migrate_in_steps(db, CENTS, "ALTER TABLE t ALTER code TYPE boolean USING code > 2")
-
-
-@case("hang")
-def a_rewritten_column_may_go_on_to_become_the_key(db):
-    """Open: its rows were matched by the old key."""
-    migrate_in_steps(
-        db, "ALTER TABLE t ALTER code TYPE bigint USING code + 1", "ALTER TABLE t DROP CONSTRAINT t_pkey, ADD PRIMARY KEY (code)"
-    )

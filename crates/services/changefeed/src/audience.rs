@@ -3,16 +3,28 @@
 //! One that cannot safely be given the new values is told nothing, as by PostgreSQL. So no rewrite that
 //! has a change log ends a feed. Its statement warns of that instead.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::slice::from_ref;
 
 use catalog::{Catalog, Table};
-use types::SqlError;
+use types::{SqlError, Value};
 
+use crate::OldRows;
 use crate::relation::Relation;
 
-/// How a table is published, with the name of each publication.
-pub struct Audience(Vec<(String, Relation)>);
+/// How a table is given: by each publication, with its name, and whole to any `test_decoding` slot.
+pub struct Audience(Vec<(Option<String>, Relation)>);
+
+/// How a log tells of a rewrite.
+#[derive(Clone, Copy)]
+pub enum Telling {
+    /// By updates that keep every key.
+    Conversion,
+    /// By updates, some of which are [`Part::Rekeying`](crate::Part::Rekeying).
+    Rekeying,
+    Replacement(Option<OldRows>),
+}
 
 /// What a consumer is given of a [replacement](crate::Record::Replacement).
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,6 +35,8 @@ pub enum Replacing {
     AfterTruncating,
     /// For a new key: an update that finds a row with none, and one that finds whichever row has it.
     ByUpdates,
+    /// For a table with no key: each row's own update, none of which finds a row in a converted copy.
+    RowByRow(OldRows),
 }
 
 impl Audience {
@@ -30,42 +44,64 @@ impl Audience {
         let mut all = Vec::new();
         for publication in catalog.publications() {
             let relation = Relation::of(catalog, table, Some(from_ref(publication)))?;
-            all.extend(relation.map(|it| (publication.name.clone(), it)));
+            all.extend(relation.map(|it| (Some(publication.name.clone()), it)));
+        }
+        if catalog.is_decoded_whole {
+            all.extend(Relation::of(catalog, table, None)?.map(|it| (None, it)));
         }
         Ok(Self(all))
     }
 
-    pub fn filters_rows(&self) -> bool {
-        self.0.iter().any(|it| it.1.filters_rows())
+    /// A value that is the same for the rows that the same consumers have. `None` if none has this one.
+    pub fn readers_of(&self, row: &[Value]) -> Result<Option<Value>, SqlError> {
+        let flags = (self.0.iter()).map(|it| it.1.passes(|_| true, row).map(u8::from));
+        let flags: Vec<u8> = flags.collect::<Result<_, _>>()?;
+        Ok(flags.contains(&1).then(|| Value::Bytes(flags.into())))
     }
 
-    /// The publications that have updates, and yet give nothing of a rewrite that has `changed` these
-    /// columns. It `is_converted` if its rows are not replaced.
-    pub fn left_out(&self, is_converted: bool, changed: &[usize], drawn: &[usize]) -> Vec<&str> {
-        let is_told = |it: &Relation| {
-            if !is_converted {
-                return Replacing::of(it, changed, drawn).is_some();
-            }
-            it.mirrors_rows() || !it.stored_key().iter().any(|at| changed.contains(at))
+    /// Whether any consumer finds rows, or keeps them apart, by one of these columns.
+    pub fn distinguishes_by(&self, columns: &BTreeSet<usize>) -> bool {
+        self.0.iter().any(|(_, it)| {
+            let mut all = it.distinguishing_positions().chain(it.stored.key.clone());
+            all.any(|at| columns.contains(&at))
+        })
+    }
+
+    /// The publications that have updates, and yet do not convert every copy in a rewrite that has
+    /// `changed` these columns.
+    pub fn left_out(&self, telling: Telling, changed: &[usize], drawn: &[usize]) -> Vec<&str> {
+        let is_told = |it: &Relation| match telling {
+            Telling::Conversion => true,
+            Telling::Rekeying => it.mirrors_rows(),
+            Telling::Replacement(updates) => match Replacing::of(it, changed, drawn, updates) {
+                Some(Replacing::RowByRow(_)) => !it.cannot_be_searched(drawn),
+                manner => manner.is_some(),
+            },
         };
         let untold = (self.0.iter()).filter(|(_, it)| is_concerned(it, changed) && !is_told(it));
-        untold.map(|it| it.0.as_str()).collect()
+        untold.filter_map(|it| it.0.as_deref()).collect()
     }
 }
 
 impl Replacing {
     /// `None` if it is given nothing.
-    pub fn of(relation: &Relation, changed: &[usize], drawn: &[usize]) -> Option<Self> {
+    pub fn of(
+        relation: &Relation,
+        changed: &[usize],
+        drawn: &[usize],
+        updates: Option<OldRows>,
+    ) -> Option<Self> {
         is_concerned(relation, changed).then_some(())?;
-        if relation.cannot_be_searched(drawn) {
+        let manner = if relation.cannot_be_searched(drawn) {
             let may_empty = relation.mirrors_rows() && relation.publishes_truncation();
-            return may_empty.then_some(Self::AfterTruncating);
-        }
-        if relation.mirrors_rows() {
-            return Some(Self::AsLogged);
-        }
-        let only_draws = changed.iter().all(|at| drawn.contains(at));
-        (only_draws && relation.lacks_key_without(drawn)).then_some(Self::ByUpdates)
+            may_empty.then_some(Self::AfterTruncating)
+        } else if relation.mirrors_rows() {
+            Some(Self::AsLogged)
+        } else {
+            let only_draws = changed.iter().all(|at| drawn.contains(at));
+            (only_draws && relation.lacks_key_without(drawn)).then_some(Self::ByUpdates)
+        };
+        manner.or(updates.map(Self::RowByRow))
     }
 }
 

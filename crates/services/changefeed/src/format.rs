@@ -4,11 +4,11 @@
 
 use std::sync::Arc;
 
-use base::{Key, codec};
+use base::{Key, TableId, codec};
 use bytes::{Buf, Bytes, BytesMut};
 use catalog::{Catalog, Object, Oid};
 use serde::{Deserialize, Serialize};
-use types::{Mutation, SqlError, Value};
+use types::{Expr, Mutation, SqlError, Value};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 
@@ -22,7 +22,10 @@ pub enum Record {
         part: Part,
     },
     /// The transaction's only change to this row, which its versions therefore show.
-    Stored { table: Oid, key: Key },
+    Stored {
+        table: Oid,
+        key: Key,
+    },
     /// An update whose old row was not known until the commit.
     Addition {
         table: Oid,
@@ -46,9 +49,37 @@ pub enum Record {
         table: Oid,
         changed: Vec<usize>,
         drawn: Vec<usize>,
+        /// If so, each [`Part::Unconverted`] has its new row too, for the consumers that take only updates.
+        updates: Option<OldRows>,
     },
     /// The transaction has changed definitions, and its log has all that any feed should give.
     Complete,
+    /// The records that follow tell of some rewrites, in place of all earlier ones of the same `series`.
+    Rewrites {
+        table: Oid,
+        series: TableId,
+        /// Whether a copy may still find its rows by a key that the table had before the transaction.
+        has_new_key: bool,
+    },
+    Retyping(Retyping),
+}
+
+/// How a rewrite converts the rows of its table's earlier rewrites.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Retyping {
+    pub table: Oid,
+    /// For each old column, its value in the rows that were stored before it was added.
+    pub missing: Vec<Value>,
+    /// For each new column, the expressions to try in turn on an old row. None needs a session.
+    pub values: Vec<Vec<Expr>>,
+}
+
+/// How much of its old row an update has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OldRows {
+    Whole,
+    /// It has nulls for the values that PostgreSQL cannot compare.
+    Searchable,
 }
 
 /// What a [`Record::Row`] stands for.
@@ -70,6 +101,9 @@ pub enum Part {
     Restatement,
     /// A change by which a rewrite gives rows other keys, or exchanges their unique values.
     Rekeying,
+    /// Comes before such an update, if a row filter may make an insert of that. It then stands for a
+    /// delete of the new row, which a converted copy has already.
+    Entry,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,7 +131,9 @@ impl Record {
             Self::Definition { .. }
             | Self::Truncation { .. }
             | Self::Replacement { .. }
-            | Self::Complete => None,
+            | Self::Complete
+            | Self::Rewrites { .. }
+            | Self::Retyping(_) => None,
         }
     }
 
@@ -156,6 +192,21 @@ mod tests {
 
     use super::*;
 
+    fn assert_stored_as<const N: usize>(pinned: [(Record, &[u8]); N]) {
+        let mut reader = RecordReader::default();
+        for (record, bytes) in pinned {
+            assert_eq!(
+                record.encode(),
+                [&[0, 0, 0, bytes.len() as u8], bytes].concat()
+            );
+            for byte in record.encode() {
+                assert_eq!(reader.pop(), Ok(None));
+                reader.push(&[byte]);
+            }
+            assert_eq!(reader.pop(), Ok(Some(record)));
+        }
+    }
+
     #[test]
     fn records_keep_their_bytes_and_are_read_wherever_they_are_cut() {
         let (table, key) = (Oid(7), Key::new(TableId(1), b"k", Slot(2)));
@@ -163,7 +214,7 @@ mod tests {
             restarts_identity: true,
             cascades: false,
         };
-        let pinned: [(Record, &[u8]); 6] = [
+        let pinned: [(Record, &[u8]); 5] = [
             (
                 Record::Row {
                     table,
@@ -192,27 +243,41 @@ mod tests {
                 },
                 b"\x04\x01\x07\x01\0",
             ),
+            (Record::Complete, b"\x06"),
+        ];
+        assert_stored_as(pinned);
+    }
+
+    #[test]
+    fn records_of_rewrites_keep_their_bytes() {
+        let table = Oid(7);
+        let pinned: [(Record, &[u8]); 3] = [
             (
                 Record::Replacement {
                     table,
                     changed: vec![2],
                     drawn: Vec::new(),
+                    updates: Some(OldRows::Searchable),
                 },
-                b"\x05\x07\x01\x02\0",
+                b"\x05\x07\x01\x02\0\x01\x01",
             ),
-            (Record::Complete, b"\x06"),
+            (
+                Record::Rewrites {
+                    table,
+                    series: TableId(9),
+                    has_new_key: true,
+                },
+                b"\x07\x07\x09\x01",
+            ),
+            (
+                Record::Retyping(Retyping {
+                    table,
+                    missing: vec![Value::Null],
+                    values: vec![Vec::new()],
+                }),
+                b"\x08\x07\x01\0\x01\0",
+            ),
         ];
-        let mut reader = RecordReader::default();
-        for (record, bytes) in pinned {
-            assert_eq!(
-                record.encode(),
-                [&[0, 0, 0, bytes.len() as u8], bytes].concat()
-            );
-            for byte in record.encode() {
-                assert_eq!(reader.pop(), Ok(None));
-                reader.push(&[byte]);
-            }
-            assert_eq!(reader.pop(), Ok(Some(record)));
-        }
+        assert_stored_as(pinned);
     }
 }

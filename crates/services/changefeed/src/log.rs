@@ -1,16 +1,15 @@
 //! One commit's change log, as it is known once it has been read through.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use base::{HashMap, Key};
+use base::{HashMap, Key, TableId};
 use bytes::Bytes;
 use catalog::Oid;
 use changes::Change;
 use types::SqlError;
 
-use crate::Record;
-use crate::format::{RecordReader, damaged};
+use crate::format::{Record, RecordReader, Retyping, damaged};
 
 #[derive(Default)]
 pub struct Log {
@@ -22,6 +21,10 @@ pub struct Log {
     pub kept: Option<Vec<Record>>,
     /// The rows that it names only by their keys.
     pub named: HashMap<Key, NamedRow>,
+    /// How many accounts of each [series of rewrites](Record::Rewrites) have yet to be replayed.
+    pub accounts: BTreeMap<TableId, usize>,
+    /// Those that have yet to be replayed.
+    pub retypings: VecDeque<Retyping>,
     tables: BTreeSet<Oid>,
     reader: RecordReader,
     room_bytes: usize,
@@ -56,9 +59,14 @@ impl Log {
         while let Some(record) = self.reader.pop()? {
             self.records += 1;
             self.tables.extend(record.written_table());
-            self.is_complete |= record == Record::Complete;
-            if let Record::Stored { key, .. } | Record::Addition { key, .. } = &record {
-                self.named.entry(key.clone()).or_default().uses += 1;
+            match &record {
+                Record::Complete => self.is_complete = true,
+                Record::Stored { key, .. } | Record::Addition { key, .. } => {
+                    self.named.entry(key.clone()).or_default().uses += 1;
+                }
+                Record::Rewrites { series, .. } => *self.accounts.entry(*series).or_default() += 1,
+                Record::Retyping(it) => self.retypings.push_back(it.clone()),
+                _ => {}
             }
             if let Some(kept) = &mut self.kept {
                 kept.push(record);

@@ -208,16 +208,21 @@ impl Relation {
         gives: fn(Publishes) -> bool,
         row: Option<Vec<Value>>,
     ) -> Result<Option<Vec<Value>>, SqlError> {
-        let Some(values) = row.as_deref().filter(|_| !self.filters.is_empty()) else {
-            return Ok(row);
-        };
+        let is_given = row
+            .as_deref()
+            .map_or(Ok(false), |it| self.passes(gives, it))?;
+        Ok(row.filter(|_| is_given))
+    }
+
+    /// Whether the row is in any of the publications that `gives` picks.
+    pub fn passes(&self, gives: fn(Publishes) -> bool, row: &[Value]) -> Result<bool, SqlError> {
         for (_, filter) in self.filters.iter().filter(|it| gives(it.0)) {
-            let holds = |it: &Expr| it.holds(&Rearranged(values, &self.positions), &[]);
+            let holds = |it: &Expr| it.holds(&Rearranged(row, &self.positions), &[]);
             if filter.as_ref().map_or(Ok(true), holds)? {
-                return Ok(row);
+                return Ok(true);
             }
         }
-        Ok(None)
+        Ok(self.filters.is_empty())
     }
 
     /// Whether this is an update that may take a unique value which another gives up.
@@ -255,10 +260,6 @@ impl Relation {
     /// Otherwise a copy may have rows that the table has not, or lack some.
     pub fn mirrors_rows(&self) -> bool {
         self.publishes.inserts && self.publishes.updates && self.publishes.deletes
-    }
-
-    pub fn filters_rows(&self) -> bool {
-        !self.filters.is_empty()
     }
 
     /// Those by which a consumer finds a row, keeps it apart from others, or has it at all.
@@ -322,21 +323,25 @@ impl Relation {
         relation
     }
 
-    /// This under the names that `last` has, and with its columns, as far as our rows can say those.
-    /// Columns that were added since must be appended to the rows.
-    pub fn shaped_like(&self, last: &Self) -> Self {
+    /// This under the names that `last` has, and with those of its columns that our rows have. Where
+    /// a column's last value `is_known`, the rows must have been given that.
+    pub fn shaped_like(
+        &self,
+        last: &Self,
+        is_known: impl Fn(usize) -> bool,
+        has_new_key: bool,
+    ) -> Self {
         // A later column is given only to find rows by. Its first value may break a later constraint.
         let key = last.stored_key();
         let column = |late: &Column| {
             let own = self.columns.iter().find(|it| it.position == late.position);
-            let is_constant = late.position >= self.stored.columns.len()
-                && (key.is_empty() || key.contains(&late.position))
-                && (last.stored.columns[late.position].missing.as_ref())
-                    .is_some_and(|it| !it.is_null());
+            let finds_rows = late.position >= self.stored.columns.len()
+                && (key.is_empty() || key.contains(&late.position));
+            let is_late = is_known(late.position) && (own.is_some() || finds_rows);
             Some(Column {
                 name: late.name.clone(),
                 is_key: late.is_key,
-                ..own.or(is_constant.then_some(late))?.clone()
+                ..is_late.then_some(late).or(own)?.clone()
             })
         };
         self.is_announced.set(false);
@@ -348,7 +353,7 @@ impl Relation {
             columns: last.columns.iter().filter_map(column).collect(),
             ..self.clone()
         };
-        if self.stored_key() != last.stored_key() {
+        if has_new_key || self.stored_key() != last.stored_key() {
             relation.know_rows_by_all_columns();
         }
         relation

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use base::{Key, Timestamp};
+use base::{Key, TableId, Timestamp};
 use bytes::Bytes;
 use catalog::{Catalog, Oid};
 use coordinator::TxnError;
@@ -29,8 +29,8 @@ pub struct Replay<'r, 'a> {
     redefined: Option<Rc<Catalog>>,
     /// As of the commit, once a rewrite has needed that.
     published_last: Option<Published>,
-    /// The table that was last rewritten, until the next definition.
-    rewritten: Option<(Oid, Option<Rewritten>)>,
+    /// `None` if nothing is given of the rewrites that were last begun.
+    rewritten: Option<Rewritten>,
     output: &'r mut Output,
 }
 
@@ -64,7 +64,7 @@ impl<'r, 'a> Replay<'r, 'a> {
         }
         let (mut again, mut reader) = (source.again(self.commit), RecordReader::default());
         while let Some(change) = again.next_internal_of(self.commit).await? {
-            if change.key.table() == base::TableId::CHANGE_LOG {
+            if change.key.table() == TableId::CHANGE_LOG {
                 reader.push(&piece_in(&change)?);
             }
             while let Some(record) = reader.pop()? {
@@ -82,9 +82,6 @@ impl<'r, 'a> Replay<'r, 'a> {
                 new,
                 part,
             } => {
-                if !matches!(part, Part::Whole | Part::Departure | Part::Arrival) {
-                    self.turn_to_rewrite(table).await?;
-                }
                 if let Some(relation) = self.relation(table).await? {
                     self.give_row(&relation, old, new, part)?;
                 }
@@ -114,15 +111,23 @@ impl<'r, 'a> Replay<'r, 'a> {
             } => self.define(database, oid, &text)?,
             Record::Truncation { tables, options } => self.truncate(tables, options).await?,
             Record::Replacement {
-                table,
+                table: _,
                 changed,
                 drawn,
+                updates,
             } => {
-                self.turn_to_rewrite(table).await?;
-                if let Some((_, Some(rewritten))) = &mut self.rewritten {
-                    rewritten.begin_replacing(&changed, drawn, self.output);
+                if let Some(rewritten) = &mut self.rewritten {
+                    rewritten.begin_replacing(&changed, drawn, updates, self.output);
                 }
             }
+            Record::Rewrites {
+                table,
+                series,
+                has_new_key,
+            } => {
+                Box::pin(self.turn_to_rewrites(table, series, has_new_key)).await?;
+            }
+            Record::Retyping(_) => drop(self.log.retypings.pop_front()),
             Record::Complete => {}
         }
         self.output.flush_if_full().await;
@@ -143,19 +148,28 @@ impl<'r, 'a> Replay<'r, 'a> {
         Ok(())
     }
 
-    async fn turn_to_rewrite(&mut self, table: Oid) -> Result<(), TxnError> {
-        if self.rewritten.as_ref().is_some_and(|it| it.0 == table) {
+    async fn turn_to_rewrites(
+        &mut self,
+        table: Oid,
+        series: TableId,
+        has_new_key: bool,
+    ) -> Result<(), TxnError> {
+        self.rewritten = None;
+        let left = (self.log.accounts.get_mut(&series)).expect("the log has been read through");
+        *left -= 1;
+        if *left > 0 {
             return Ok(());
         }
-        let mut rewritten = None;
-        if let Some(relation) = self.relation(table).await? {
-            let last = match &mut self.published_last {
-                Some(last) => last,
-                none => none.insert(Box::pin(self.subscription.published_at(self.commit)).await?),
-            };
-            rewritten = (last.relation(table)?).map(|last| Rewritten::new(&relation, &last));
-        }
-        self.rewritten = Some((table, rewritten));
+        let Some(relation) = self.relation(table).await? else {
+            return Ok(());
+        };
+        let last = match &mut self.published_last {
+            Some(last) => last,
+            none => none.insert(Box::pin(self.subscription.published_at(self.commit)).await?),
+        };
+        let later = self.log.retypings.iter().filter(|it| it.table == table);
+        self.rewritten = (last.relation(table)?)
+            .map(|last| Rewritten::new([&relation, &last], later.cloned().collect(), has_new_key));
         Ok(())
     }
 
@@ -176,7 +190,7 @@ impl<'r, 'a> Replay<'r, 'a> {
         let edit = match (part, &self.rewritten) {
             (Part::Whole, _) => relation.edit(old, new)?,
             (Part::Departure | Part::Arrival, _) => self.half(relation, [old, new], part)?,
-            (_, Some((_, Some(rewritten)))) => {
+            (_, Some(rewritten)) => {
                 return rewritten.give([old, new], part, self.output);
             }
             _ => None,
@@ -217,7 +231,6 @@ impl<'r, 'a> Replay<'r, 'a> {
 
     fn define(&mut self, database: Oid, oid: Oid, text: &str) -> Result<(), SqlError> {
         if database == self.published.catalog.database() {
-            self.rewritten = None;
             let catalog = self
                 .redefined
                 .get_or_insert_with(|| self.published.catalog.clone());

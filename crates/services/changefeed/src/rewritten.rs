@@ -6,19 +6,23 @@
 use std::rc::Rc;
 use std::slice::from_ref;
 
-use types::{SqlError, Value};
+use catalog::{Rule, Table};
+use types::{Expr, SqlError, Value};
 
 use crate::audience::Replacing;
 use crate::output::Output;
-use crate::relation::Relation;
-use crate::{Part, TruncateOptions};
+use crate::relation::{Edit, Relation};
+use crate::retyped::Retyped;
+use crate::{OldRows, Part, Retyping, TruncateOptions};
 
 type Row = Vec<Value>;
 
 pub struct Rewritten {
     relation: Rc<Relation>,
-    /// What every row has in the columns that were added later in the transaction.
-    added: Row,
+    retyped: Retyped,
+    /// The columns that the commit leaves `NOT NULL`, and the checks that it leaves, as far as those read what is given.
+    required: Vec<usize>,
+    checks: Vec<Expr>,
     /// Is set while its rows are being replaced, unless nothing is said of that.
     replaced: Option<Replaced>,
 }
@@ -31,19 +35,44 @@ struct Replaced {
 }
 
 impl Rewritten {
-    /// `last` is as of the commit.
-    pub fn new(relation: &Relation, last: &Relation) -> Self {
-        let added = (last.stored.columns.iter()).skip(relation.stored.columns.len());
+    /// `last` is as of the commit, and `later` has the table's rewrites until then.
+    pub fn new([relation, last]: [&Relation; 2], later: Vec<Retyping>, has_new_key: bool) -> Self {
+        let table: &Table = &last.stored;
+        let missing = table.columns.iter().map(|it| it.missing.clone().into());
+        let retyped = Retyped::new(relation.stored.columns.len(), later, missing.collect());
+        let is_redefined =
+            relation.stored.row_rules != table.row_rules || relation.stored.id != table.id;
+        let relation = relation.shaped_like(last, |at| retyped.knows(at), has_new_key);
+        let is_given = |at: usize| {
+            is_redefined && retyped.knows(at) && relation.columns.iter().any(|it| it.position == at)
+        };
+        let checks = table.constraints.iter().filter_map(|it| match &it.rule {
+            Rule::Check(condition) if it.is_validated && condition.is_pure() => {
+                let mut can_be_judged = true;
+                condition.each_column(&mut |at| can_be_judged &= is_given(at));
+                can_be_judged.then(|| condition.unmarked())
+            }
+            _ => None,
+        });
+        let required = table.row_rules.not_null.iter().map(|it| it.column);
         Self {
-            relation: Rc::new(relation.shaped_like(last)),
-            added: added.map(|it| it.missing.clone().into()).collect(),
+            required: required.filter(|at| is_given(*at)).collect(),
+            checks: checks.collect(),
+            relation: Rc::new(relation),
+            retyped,
             replaced: None,
         }
     }
 
-    pub fn begin_replacing(&mut self, changed: &[usize], drawn: Vec<usize>, output: &mut Output) {
+    pub fn begin_replacing(
+        &mut self,
+        changed: &[usize],
+        drawn: Vec<usize>,
+        updates: Option<OldRows>,
+        output: &mut Output,
+    ) {
         let relation = &self.relation;
-        let manner = Replacing::of(relation, changed, &drawn);
+        let manner = Replacing::of(relation, changed, &drawn, updates);
         if manner == Some(Replacing::AfterTruncating) {
             // The deletes still follow, for consumers that pass over truncations, as Debezium does.
             output.truncate(from_ref(relation), TruncateOptions::default());
@@ -57,12 +86,12 @@ impl Rewritten {
 
     pub fn give(
         &self,
-        mut rows: [Option<Row>; 2],
+        rows: [Option<Row>; 2],
         part: Part,
         output: &mut Output,
     ) -> Result<(), SqlError> {
-        (rows.iter_mut().flatten()).for_each(|it| it.extend_from_slice(&self.added));
-        let (relation, [old, new]) = (&*self.relation, rows);
+        let [old, new] = rows.map(|row| row.map(|it| self.retyped.convert(it)));
+        let relation = &*self.relation;
         let edit = match part {
             Part::Unconverted | Part::Replacement => {
                 return self.give_replaced([old, new], part, output);
@@ -70,12 +99,30 @@ impl Rewritten {
             // No rewrite changes a column that a publication lists.
             _ if relation.omits_columns => None,
             // A row that only the copy has may by now bear a key which one of the table's has left.
-            Part::Rekeying if !relation.mirrors_rows() => None,
+            Part::Rekeying | Part::Entry if !relation.mirrors_rows() => None,
+            Part::Entry => match relation.edit(old, new)? {
+                Some(Edit::Insert(row)) => Some(Edit::Delete(row)),
+                _ => None,
+            },
             Part::Conversion => relation.edit(old, new)?.filter(|it| relation.shows(it)),
             _ => relation.edit(old, new)?,
         };
-        edit.inspect(|it| output.edit(relation, it));
+        (edit.filter(|it| !self.is_overtaken(it))).inspect(|it| output.edit(relation, it));
         Ok(())
+    }
+
+    /// Whether it leaves a row in its place, with values that the table's last rules refuse. A copy would
+    /// refuse those too, and a later change must replace or delete that row anyway.
+    fn is_overtaken(&self, edit: &Edit) -> bool {
+        let Edit::Update(Some(old), new) = edit else {
+            return false;
+        };
+        let fails = |it: &Expr| it.evaluate(new, &[]) == Ok(false.into());
+        if !self.required.iter().any(|at| new[*at].is_null()) && !self.checks.iter().any(fails) {
+            return false;
+        }
+        let key = self.relation.stored_key();
+        !key.is_empty() && key.iter().all(|at| old[*at] == new[*at])
     }
 
     fn give_replaced(
@@ -100,10 +147,30 @@ impl Rewritten {
                 (before, Some(keyless), Some(row))
             }
             (Replacing::ByUpdates, _, None) => (before, new.clone(), new),
-            (_, Part::Unconverted, old) => (before, old, new),
+            (Replacing::RowByRow(form), Part::Unconverted, old) => {
+                return self.give_own_update([old, new], *form, output);
+            }
+            (Replacing::RowByRow(_), ..) => return Ok(()),
+            (_, Part::Unconverted, old) => (before, old, None),
             (_, _, old) => (&*self.relation, old, new),
         };
         (relation.edit(old, new)?).inspect(|it| output.edit(relation, it));
+        Ok(())
+    }
+
+    fn give_own_update(
+        &self,
+        [old, new]: [Option<Row>; 2],
+        form: OldRows,
+        output: &mut Output,
+    ) -> Result<(), SqlError> {
+        let relation = &*self.relation;
+        let mut edit = relation.edit(old, new)?.filter(|it| relation.shows(it));
+        if let (Some(Edit::Update(Some(old), _)), OldRows::Searchable) = (&mut edit, form) {
+            let others = relation.columns.iter().filter(|it| !it.ty.is_ordered());
+            others.for_each(|it| old[it.position] = Value::Null);
+        }
+        edit.inspect(|it| output.edit(relation, it));
         Ok(())
     }
 }

@@ -39,6 +39,13 @@ impl Constraints {
         self.validate_by(row, |condition| condition.evaluate(row, &[]))
     }
 
+    /// Whether each of the `other` rules is one of these.
+    pub fn implies(&self, other: &Self) -> bool {
+        let is_required = |it: &NotNull| self.not_null.iter().any(|own| own.column == it.column);
+        let is_checked = |it: &Check| self.checks.iter().any(|own| own.condition == it.condition);
+        other.not_null.iter().all(is_required) && other.checks.iter().all(is_checked)
+    }
+
     /// Whether a shard can apply them, since no check asks the time or looks at the session.
     pub fn are_pure(&self) -> bool {
         self.checks.iter().all(|check| check.condition.is_pure())

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use base::TableId;
 use catalog::{Column, Constraint, ForeignKey, Oid, Presence, Rule, Sequence, Source, Table};
 use types::{Expr, Type, Value};
 
@@ -25,6 +26,8 @@ pub enum Work {
         values: Vec<Expr>,
         kept: Vec<usize>,
         plain: BTreeMap<usize, Plain>,
+        /// Unused storage, for what a change log must remember, if the table may have one.
+        scratch: Option<TableId>,
     },
     NotNull {
         table: Oid,
@@ -169,12 +172,14 @@ impl Editor<'_> {
                     if !columns_read(value).iter().any(is_converted))
             };
             let kept = (0..old.columns.len()).filter(is_kept).collect();
+            let is_logged = self.catalog().logs_changes_to(&new);
             return work.push(Work::Rewrite {
                 from,
                 table,
                 values,
                 kept,
                 plain: self.conversions[&table].plain.clone(),
+                scratch: is_logged.then(|| self.new_storage()),
             });
         }
         let new = self.table(table);

@@ -94,7 +94,7 @@ pub struct Settled {
     pub before: Rc<Catalog>,
     pub alteration: Alteration,
     /// What `before` is, without the transaction's own changes.
-    pub(super) committed: Rc<Catalog>,
+    pub committed: Rc<Catalog>,
     actor: Actor,
     connected_to: Oid,
     /// The tables whose rewrites will copy rows that the snapshot does not show.

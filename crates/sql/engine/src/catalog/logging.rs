@@ -20,7 +20,7 @@ use planner::{KeyChanges, UnloggedWrites};
 use super::draft::overlay;
 use super::news::announce;
 use super::stored::Entry;
-use super::{Draft, Settled};
+use super::{Draft, Rewrites, Settled};
 use crate::Failure;
 
 /// What one transaction's change log has, and lacks.
@@ -35,6 +35,8 @@ pub struct Logging {
     /// Whether it made any while its database had no feed.
     has_withheld_definitions: bool,
     additions: usize,
+    /// The latest of each table.
+    rewrites: Option<Rc<OrdMap<Oid, Rewrites>>>,
 }
 
 /// Some definitions that bear on what is published, and the tables left out of the log before the next.
@@ -77,6 +79,19 @@ impl Logging {
 impl Draft {
     pub fn note_logged(&mut self, table: Oid) {
         self.logging.logged.insert(table);
+        if let Some(all) = &mut self.logging.rewrites
+            && let Some(told) = (Rc::make_mut(all).get_mut(&table)).and_then(|it| it.told.as_mut())
+        {
+            told.is_followed = true;
+        }
+    }
+
+    pub fn rewrites_of(&self, table: Oid) -> Option<&Rewrites> {
+        self.logging.rewrites.as_ref()?.get(&table)
+    }
+
+    pub fn note_rewrites(&mut self, table: Oid, rewrites: Rewrites) {
+        Rc::make_mut(self.logging.rewrites.get_or_insert_default()).insert(table, rewrites);
     }
 
     pub fn note_unlogged(&mut self, table: Oid, changes: KeyChanges) {

@@ -35,6 +35,7 @@ mod occupancy;
 mod oids;
 mod outdated;
 mod premises;
+mod rewrites;
 mod rows;
 mod sponsor;
 mod stored;
@@ -55,6 +56,7 @@ pub use image::Image;
 pub use logging::set_decoded_whole;
 pub use occupancy::{Occupancy, Occupant};
 pub use premises::{Intent, Occasion, Preparations};
+pub use rewrites::{Rewrites, Told};
 pub use rows::{TableRows, duplicate_in};
 pub use sponsor::{Shield, Sponsor};
 

@@ -19,7 +19,7 @@ use planner::{Batch, Events, KeyChanges, RowEvent, Target};
 use types::{Action, Constraints, Mutation, row};
 
 pub(super) use self::order::EventOrder;
-pub(super) use self::rewrite::RewriteLog;
+pub(super) use self::rewrite::PlainCopy;
 use super::{Context, Row};
 use crate::catalog::Settled;
 use crate::{Failure, SessionState};

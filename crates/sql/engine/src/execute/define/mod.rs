@@ -55,8 +55,9 @@ impl Executor {
                 .await?;
         }
         let alteration = &mut settled.alteration;
-        self.work_on_rows(alteration, session_state, author.txn)
+        self.work_on_rows(alteration, &settled.committed, session_state, author.txn)
             .await?;
+        Box::pin(self.log_rewrites(alteration, session_state, author.txn)).await?;
         alteration.notices.drain(..).for_each(|it| sink.notice(it));
         alteration
             .warnings

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use base::Key;
+use base::{Key, TableId};
 use binder::Inference;
 use binder::definition::{Alteration, Plain, Work};
 use catalog::{Catalog, Index, IndexState, Object, Oid, Relation, Sequence, Source, Table};
@@ -14,7 +14,7 @@ use planner::{PlanContext, Root, Target};
 use types::{Expr, SqlError, SqlState, key};
 
 use crate::catalog::{TableRows, duplicate_in};
-use crate::execute::change_log::RewriteLog;
+use crate::execute::change_log::PlainCopy;
 use crate::execute::{Context, Executor, Row, Run, Stream};
 use crate::{Failure, SessionState};
 
@@ -25,6 +25,7 @@ impl Executor {
     pub(super) async fn work_on_rows(
         &self,
         alteration: &mut Alteration,
+        committed: &Catalog,
         session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<(), Failure> {
@@ -34,7 +35,7 @@ impl Executor {
             let run = Run::for_upkeep(PlanContext::new(&alteration.catalog), txn);
             txn.end_peek();
             let cx = Context::new(self, session_state, &run, txn);
-            if let Some(padded) = cx.work(work, &mut alteration.warnings).await? {
+            if let Some(padded) = cx.work(work, committed, alteration).await? {
                 if let Object::Sequence(carried) = &padded {
                     self.store_origin(carried, true, txn).await?;
                 }
@@ -100,7 +101,8 @@ impl Context<'_> {
     async fn work(
         &self,
         work: Work,
-        warnings: &mut Vec<SqlError>,
+        committed: &Catalog,
+        alteration: &mut Alteration,
     ) -> Result<Option<Object>, Failure> {
         let (catalog, reader) = (&self.run.catalog, &self.run.reader);
         match work {
@@ -120,10 +122,15 @@ impl Context<'_> {
                 values,
                 kept,
                 plain,
+                scratch,
             } => {
                 let mut to = Table::clone(table_in(catalog, table));
                 (kept.into_iter()).for_each(|it| to.columns[it].source = Source::Null);
-                self.rewrite(&from, to, &values, plain).await?
+                let earlier = [committed.table(table).unwrap_or(&from), &from];
+                let used = self
+                    .rewrite(earlier, to, (&values, &plain), scratch)
+                    .await?;
+                alteration.discarded.extend(used);
             }
             Work::NotNull { table, column } => {
                 self.validate_not_null(table_in(catalog, table), column)
@@ -151,50 +158,55 @@ impl Context<'_> {
                     self.build(reader, table, index, |_| false).await?;
                 }
             }
-            Work::Rebuild { index } => return self.rebuild(index, warnings).await,
+            Work::Rebuild { index } => return self.rebuild(index, &mut alteration.warnings).await,
         }
         Ok(None)
     }
 
+    /// `first` is the table as it was before the transaction. Returns `scratch`, if that has been used.
     async fn rewrite(
         &self,
-        from: &Table,
+        [first, from]: [&Rc<Table>; 2],
         mut to: Table,
-        values: &[Expr],
-        plain: BTreeMap<usize, Plain>,
-    ) -> Result<(), Failure> {
+        (values, plain): (&[Expr], &BTreeMap<usize, Plain>),
+        scratch: Option<TableId>,
+    ) -> Result<Option<TableId>, Failure> {
         // Old rows need not meet a rule that has never been validated.
         let unvalidated = |name: &str| to.constraint_named(name).is_some_and(|it| !it.is_validated);
         let mut rules = to.row_rules.clone();
         rules.checks.retain(|check| !unvalidated(&check.name));
         to.row_rules = rules;
         let (to, mut rows) = (Rc::new(to), TableRows::any(&self.run.reader, from, None));
-        let mut log = RewriteLog::open(self, &to, values, plain).await?;
+        let mut copy = PlainCopy::open(self, [first, from, &to], (values, plain), scratch).await?;
         while let Some(old) = rows.next().await? {
             let new = self.evaluate(values, &old, &[]).await?;
-            if let Some(log) = &mut log {
-                log.add(&old, &new).await?;
-            }
-            self.store_rows(&to, new).await?;
+            let Some(copy) = &mut copy else {
+                self.store_rows(&to, new).await?;
+                continue;
+            };
+            let keys = self.store_rows(&to, new.clone()).await?;
+            self.insert_all(&to, copy.convert(&old, &new, &keys).await?)
+                .await?;
         }
-        if let Some(log) = log {
-            log.close(from).await?;
-        }
-        Ok(())
+        Ok(copy.map(PlainCopy::close).and(scratch))
     }
 
-    async fn store_rows(&self, table: &Rc<Table>, rows: Vec<Row>) -> Result<(), Failure> {
+    /// Returns their keys.
+    async fn store_rows(&self, table: &Rc<Table>, rows: Vec<Row>) -> Result<Vec<Key>, Failure> {
         let (target, mut changes) = (Target::unrelated(table, &self.run.catalog), Vec::new());
+        let mut keys = Vec::with_capacity(rows.len());
         for values in rows {
             let row = self.admit(&target, values, &[]).await?;
             changes.extend(row.oversize_mark());
+            keys.push(row.key.clone());
             changes.push((row.key, Change::Insert(row.encoded)));
             for index in &table.indexes {
                 changes.extend(self.entries_of(table, index, &row.values)?);
             }
             self.breathe(1);
         }
-        self.insert_all(table, changes).await
+        self.insert_all(table, changes).await?;
+        Ok(keys)
     }
 
     /// Returns the index's table, if the index is left unreadable.

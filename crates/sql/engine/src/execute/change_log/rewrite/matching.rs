@@ -9,44 +9,60 @@
 //! the updates:    (2, b) -> (2, a)       (7, c) -> (8, c)       (1, a) -> (3, b)
 //! ```
 //!
-//! That is a merge join of the old rows and the new, in bounded memory.
+//! With no key, an identity may remain in fewer rows than had it. Those that remain then make a detour,
+//! so that the others' updates find none of them:
+//!
+//! ```text
+//! 1, 10, 10   becomes   10, 100, 100
+//! the updates:    10 -> 100 (away)    1 -> 100    10 -> 100    100 -> 10 (back)
+//! ```
 
-use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
-use changefeed::Audience;
+use changefeed::Part;
 use types::Value;
 
-use super::Setback;
+use super::overlap::{Join, Overlap};
 use super::updates::Updates;
+use super::{RewriteLog, Setback, push};
+use crate::Failure;
 use crate::execute::Row;
-use crate::execute::spill::{Resources, Sorted, Sorter, by_columns};
+use crate::execute::spill::Sorter;
 
-pub struct Matching {
-    resources: Resources,
-    identity: Vec<usize>,
+/// A sorted row begins with a number, which its other self shares.
+const NUMBER: usize = 0;
+/// Then it says which publications have it, as their row filters decide.
+const READERS: usize = 1;
+const VALUES: usize = 2;
+
+pub struct Matching<'a, 'c> {
+    log: &'a RewriteLog<'a, 'c>,
     /// Whether a row that keeps its identity may share that with one that does not.
     may_repeat: bool,
-    /// A row filter judges an update by both of its rows, so those must be the same row.
-    is_filtered: bool,
-    /// The old rows and the new, by identity. Each begins with its number, which its other self shares.
+    /// The old rows and the new, by identity.
     sides: [Sorter; 2],
+    /// Of the rows whose values of the rival key have changed.
+    rivals: Overlap,
     count: i64,
 }
 
-impl Matching {
-    pub fn new(
-        resources: Resources,
-        identity: Vec<usize>,
-        may_repeat: bool,
-        audience: &Audience,
-    ) -> Self {
-        let order = Vec::from_iter(identity.iter().map(|at| at + 1).chain([0]));
+/// The rows that are to stay, though others like them go.
+struct Detours {
+    /// Each has their count in place of its number.
+    rows: Option<Sorter>,
+    /// For each set of readers, a new row whose identity no update takes away.
+    havens: BTreeMap<Value, Row>,
+}
+
+impl<'a, 'c> Matching<'a, 'c> {
+    pub fn new(log: &'a RewriteLog<'a, 'c>) -> Self {
+        let order = log.identity.iter().map(|at| VALUES + at).chain([NUMBER]);
+        let is_changed = |at| log.rewrites.changed.contains(at);
         Self {
-            sides: sorters(&resources, &order),
-            resources,
-            identity,
-            may_repeat,
-            is_filtered: audience.filters_rows(),
+            log,
+            may_repeat: !log.is_keyed && log.identity.iter().any(is_changed),
+            sides: [(); 2].map(|()| log.sorter(order.clone())),
+            rivals: Overlap::new(log, log.rival_key.clone()),
             count: 0,
         }
     }
@@ -57,86 +73,143 @@ impl Matching {
         new: Row,
         updates: &mut Updates<'_, '_>,
     ) -> Result<(), Setback> {
-        if self.identity.iter().any(|at| old[*at] != new[*at]) {
-            updates.note_new_identity();
-        } else if !self.may_repeat {
+        let log = self.log;
+        log.cx.breathe(1);
+        let Some(readers) = log.audience.readers_of(&new).map_err(Failure::from)? else {
+            return Ok(());
+        };
+        let differs = |at: &usize| old[*at] != new[*at];
+        let moves = |at: &usize| differs(at) && !log.rewrites.drawn.contains(at);
+        if log.rival_key.iter().any(moves) {
+            updates.note_new_key();
+            self.rivals.add([Some(&old), Some(&new)]).await?;
+        }
+        if log.is_keyed && log.identity.iter().any(moves) {
+            updates.note_new_key();
+        }
+        if !self.may_repeat && !log.identity.iter().any(differs) {
             return updates.add(&old, &new).await;
         }
         self.count += 1;
         for (side, mut row) in self.sides.iter_mut().zip([old, new]) {
-            row.insert(0, Value::from(self.count));
+            row.splice(..0, [Value::from(self.count), readers.clone()]);
             push(side, row).await?;
         }
         Ok(())
     }
 
-    /// Pairs rows by their identities, then what is left by their numbers, and then the rest as they come.
+    /// Pairs rows by their identities, then what is left by their numbers, then by their readers, and
+    /// then the rest as they come.
     pub async fn finish(self, updates: &mut Updates<'_, '_>) -> Result<(), Setback> {
-        let (mut sides, identity) = (self.sides, self.identity.iter().map(|at| at + 1));
-        for columns in [identity.collect(), vec![0], Vec::new()] {
+        let log = self.log;
+        if self.rivals.exists(log).await? {
+            return Err(Setback::MustReplace);
+        }
+        let (mut sides, mut detours) = pair_by_identity(log, self.sides, updates).await?;
+        detours.log(log, updates, |row, haven| [row, haven]).await?;
+        for columns in [vec![NUMBER], vec![READERS], Vec::new()] {
             let mut join = Join::of(sides, columns).await?;
-            sides = sorters(&self.resources, &[0]);
+            sides = [(); 2].map(|()| log.sorter([READERS, NUMBER]));
             loop {
                 match join.next().await? {
-                    [Some(old), Some(new)] if self.is_filtered && old[0] != new[0] => {
-                        return Err(Setback::MustReplace);
-                    }
-                    [Some(old), Some(new)] => updates.add(&old[1..], &new[1..]).await?,
+                    [Some(old), Some(new)] => pair(log, &old, &new, updates).await?,
                     [Some(old), None] => push(&mut sides[0], old).await?,
                     [None, Some(new)] => push(&mut sides[1], new).await?,
                     [None, None] => break,
                 }
             }
         }
+        detours.log(log, updates, |row, haven| [haven, row]).await
+    }
+}
+
+/// Returns the rows that are left, by their numbers.
+async fn pair_by_identity(
+    log: &RewriteLog<'_, '_>,
+    sides: [Sorter; 2],
+    updates: &mut Updates<'_, '_>,
+) -> Result<([Sorter; 2], Detours), Setback> {
+    let columns = Vec::from_iter(log.identity.iter().map(|at| VALUES + at));
+    let are_alike = |one: &Row, other: &Row| columns.iter().all(|at| one[*at] == other[*at]);
+    let mut join = Join::of(sides, columns.clone()).await?;
+    let mut sides = [(); 2].map(|()| log.sorter([NUMBER]));
+    let (mut rows, mut havens) = (None, BTreeMap::new());
+    // The new row of the last pair, and how many pairs have had its identity.
+    let mut run: Option<(Row, i64)> = None;
+    loop {
+        match join.next().await? {
+            [Some(old), Some(new)] => {
+                pair(log, &old, &new, updates).await?;
+                let earlier = run.filter(|it| are_alike(&it.0, &new)).map_or(0, |it| it.1);
+                run = Some((new, earlier + 1));
+            }
+            [Some(old), None] => {
+                if let Some((mut row, count)) = run.take().filter(|it| are_alike(&it.0, &old)) {
+                    row[NUMBER] = count.into();
+                    push(rows.get_or_insert_with(|| log.sorter([])), row).await?;
+                }
+                push(&mut sides[0], old).await?;
+            }
+            [None, Some(new)] => {
+                (havens.entry(new[READERS].clone())).or_insert_with(|| new.clone());
+                push(&mut sides[1], new).await?;
+            }
+            [None, None] => return Ok((sides, Detours { rows, havens })),
+        }
+    }
+}
+
+async fn pair(
+    log: &RewriteLog<'_, '_>,
+    old: &Row,
+    new: &Row,
+    updates: &mut Updates<'_, '_>,
+) -> Result<(), Setback> {
+    // A copy that goes by the rival key would give one row another's.
+    if !log.rival_key.is_empty() && old[NUMBER] != new[NUMBER] {
+        return Err(Setback::MustReplace);
+    }
+    if old[READERS] != new[READERS] {
+        if !log.is_keyed {
+            return Err(Setback::MustReplace);
+        }
+        let [old, new] = [old, new].map(|it| it[VALUES..].to_vec());
+        (log.cx
+            .log_row(log.table.oid, Some(&old), Some(&new), Part::Entry))
+        .await?;
+    }
+    updates.add(&old[VALUES..], &new[VALUES..]).await
+}
+
+impl Detours {
+    /// Logs one leg of each, whose `ends` are chosen from the row and its haven.
+    async fn log(
+        &mut self,
+        log: &RewriteLog<'_, '_>,
+        updates: &mut Updates<'_, '_>,
+        ends: for<'r> fn(&'r Row, &'r Row) -> [&'r Row; 2],
+    ) -> Result<(), Setback> {
+        let Some(rows) = self.rows.take() else {
+            return Ok(());
+        };
+        // No two rows could be at one haven.
+        if log.table.all_indexes().any(|it| it.is_unique()) {
+            return Err(Setback::MustReplace);
+        }
+        let mut rows = rows.finish().await.map_err(Setback::of_sorter)?;
+        let kept = self.rows.insert(log.sorter([]));
+        while let Some(row) = rows.next_if(|_| true).await.map_err(Setback::of_sorter)? {
+            let (Value::Integer(count), Some(haven)) =
+                (&row[NUMBER], self.havens.get(&row[READERS]))
+            else {
+                return Err(Setback::MustReplace);
+            };
+            let [from, to] = ends(&row, haven);
+            for _ in 0..*count {
+                updates.add(&from[VALUES..], &to[VALUES..]).await?;
+            }
+            push(kept, row).await?;
+        }
         Ok(())
     }
-}
-
-/// A full outer join of old rows and new, in which each row has at most one partner.
-struct Join {
-    old: Sorted,
-    new: Sorted,
-    columns: Vec<usize>,
-    /// The new row of the last pair.
-    last: Option<Row>,
-}
-
-impl Join {
-    async fn of([old, new]: [Sorter; 2], columns: Vec<usize>) -> Result<Self, Setback> {
-        Ok(Self {
-            old: old.finish().await.map_err(Setback::of_sorter)?,
-            new: new.finish().await.map_err(Setback::of_sorter)?,
-            columns,
-            last: None,
-        })
-    }
-
-    async fn next(&mut self) -> Result<[Option<Row>; 2], Setback> {
-        let compare = |old: &Row, new: &Row| {
-            let [old, new] = [old, new].map(|row| self.columns.iter().map(|at| &row[*at]));
-            old.cmp(new)
-        };
-        let old = self.old.peek().await.map_err(Setback::of_sorter)?;
-        let new = self.new.peek().await.map_err(Setback::of_sorter)?;
-        let order = (old.zip(new)).map_or(Ordering::Equal, |(old, new)| compare(old, new));
-        let old = (self.old.next_if(|_| order.is_le()).await).map_err(Setback::of_sorter)?;
-        let new = (self.new.next_if(|_| order.is_ge()).await).map_err(Setback::of_sorter)?;
-        match (&old, &new, &self.last) {
-            (Some(_), Some(_), _) => self.last.clone_from(&new),
-            // Fewer rows are like this one than were. An update of it would find one that is to stay.
-            (Some(old), None, Some(last)) if compare(old, last).is_eq() => {
-                return Err(Setback::MustReplace);
-            }
-            _ => {}
-        }
-        Ok([old, new])
-    }
-}
-
-fn sorters(resources: &Resources, order: &[usize]) -> [Sorter; 2] {
-    [(); 2].map(|()| Sorter::of_rows(resources, by_columns(order.iter().copied())))
-}
-
-async fn push(sorter: &mut Sorter, row: Row) -> Result<(), Setback> {
-    sorter.add_rows([row]).await.map_err(Setback::of_sorter)
 }

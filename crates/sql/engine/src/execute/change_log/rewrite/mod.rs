@@ -1,48 +1,59 @@
-//! What a change log says of a rewrite.
+//! What a change log says of a transaction's rewrites of a table.
 //!
-//! PostgreSQL says nothing, so its users run the same statement on a copy. Ours may have left out a
-//! `USING` or a volatile default, and nothing tells the two kinds of copy apart. So the rule is that a
-//! rewrite is logged as *updates that convert the second kind, and change nothing in the first*:
+//! PostgreSQL says nothing, so its users run the same statements on a copy, which is then *converted*.
+//! Ours may have left out a `USING` or a volatile default, so that theirs is [plain], and nothing tells
+//! the two apart. So the rule is that rewrites are logged as *updates that convert a plain copy, and change
+//! nothing in a converted one*:
 //!
 //! ```text
-//! old and new rows --> matching --> updates --> the log
-//!                      by their     each unique value is
-//!                      identity     freed before it is taken
+//! plain and new rows --> matching --> updates --> the log
+//!                        by their     each unique value is
+//!                        identity     freed before it is taken
 //! ```
 //!
-//! Only where there are no such updates are the rows *replaced*, in three passes: each is deleted as
-//! it was, deleted as it is, and inserted. That leaves both kinds with the published values.
+//! Only where there are no such updates are the rows [replaced](replacement).
+//!
+//! Either copy may have run the whole of the transaction's migration. So after a further rewrite, or a new
+//! key or rule, all of them are logged again as one, and feeds give only the last account.
 
 mod matching;
+mod overlap;
+mod plain;
+mod replacement;
+mod spares;
 mod updates;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::slice::from_ref;
 
-use binder::definition::Plain;
+use binder::definition::Alteration;
 use catalog::{Source, Table};
-use changefeed::{Audience, Part, Record};
-use coordinator::Reader;
-use types::{Expr, Operation, Service, SqlError, SqlState, Value};
+use changefeed::{Audience, Part, Record, Telling};
+use coordinator::Transaction;
+use planner::PlanContext;
+use types::{SqlError, SqlState, Value};
 
 use self::matching::Matching;
+use self::plain::Pairs;
+pub use self::plain::PlainCopy;
 use self::updates::Updates;
-use crate::catalog::TableRows;
-use crate::execute::{Context, Row};
-use crate::{Failure, Severity};
+use crate::catalog::{Rewrites, Told};
+use crate::execute::spill::{Sorter, by_columns};
+use crate::execute::{Context, Executor, Row, Run};
+use crate::{Failure, SessionState, Severity};
 
-pub struct RewriteLog<'a, 'c> {
+struct RewriteLog<'a, 'c> {
+    /// Its reader shows the new rows.
     cx: &'a Context<'c>,
-    table: Rc<Table>,
-    /// These make a new row of an old one.
-    values: &'a [Expr],
-    plain: BTreeMap<usize, Plain>,
+    table: &'a Rc<Table>,
+    rewrites: &'a Rewrites,
     audience: Audience,
-    /// Those of its columns that have differed in any row.
-    changed: BTreeSet<usize>,
-    /// `None` once it is known that the rows must be replaced.
-    stages: Option<(Matching, Updates<'a, 'c>)>,
+    /// The columns by which old rows are matched with new ones.
+    identity: Vec<usize>,
+    /// Whether no two rows are alike in those.
+    is_keyed: bool,
+    /// An earlier key, by which a copy may still find its rows, unless the identity is part of that.
+    rival_key: Vec<usize>,
 }
 
 /// Why a rewrite's updates have ended early.
@@ -66,185 +77,222 @@ impl Setback {
         }
     }
 
-    /// Whether there was none.
-    fn is_absent(outcome: Result<(), Self>) -> Result<bool, Failure> {
+    /// `None` if the rows must be replaced.
+    fn unless_replacing<T>(outcome: Result<T, Self>) -> Result<Option<T>, Failure> {
         match outcome {
             Err(Self::Failed(failure)) => Err(failure),
-            outcome => Ok(outcome.is_ok()),
+            outcome => Ok(outcome.ok()),
         }
+    }
+}
+
+impl Executor {
+    /// Comes after the alteration's work on rows.
+    pub(in crate::execute) async fn log_rewrites(
+        &self,
+        Alteration {
+            catalog, changed, ..
+        }: &Alteration,
+        session_state: &SessionState,
+        txn: &mut Transaction,
+    ) -> Result<(), Failure> {
+        for table in changed.iter().filter_map(|it| catalog.table(*it)) {
+            let is_due = |it: &&Rewrites| !it.suit(table) && it.may_be_retold(table, catalog);
+            let due = (session_state.draft.borrow().rewrites_of(table.oid))
+                .filter(is_due)
+                .cloned();
+            if let Some(rewrites) = due {
+                // This shows the new rows, and adds nothing to the transaction's read set.
+                txn.peek().await?;
+                let run = Run::for_upkeep(PlanContext::new(catalog), txn);
+                txn.end_peek();
+                let cx = Context::new(self, session_state, &run, txn);
+                cx.log_rewrites(table, rewrites).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Context<'_> {
+    /// Logs the `rewrites` that have led to `table`, in place of any earlier account of them.
+    async fn log_rewrites(&self, table: &Rc<Table>, mut rewrites: Rewrites) -> Result<(), Failure> {
+        let log = RewriteLog::new(self, table, &rewrites)?;
+        log.tell().await?;
+        let distinguishes =
+            (log.audience).distinguishes_by(&(&rewrites.changed | &rewrites.unknown));
+        rewrites.restates |= rewrites.told.as_ref().is_some_and(|it| it.is_followed);
+        rewrites.told = Some(Told {
+            table: table.clone(),
+            distinguishes,
+            is_followed: false,
+        });
+        (self.session_state.draft.borrow_mut()).note_rewrites(table.oid, rewrites);
+        Ok(())
     }
 }
 
 impl<'a, 'c> RewriteLog<'a, 'c> {
-    /// `None` if there will be nothing to log.
-    pub async fn open(
+    fn new(
         cx: &'a Context<'c>,
-        table: &Rc<Table>,
-        values: &'a [Expr],
-        plain: BTreeMap<usize, Plain>,
-    ) -> Result<Option<Self>, Failure> {
-        if !cx.logs(table).await || plain.is_empty() {
-            return Ok(None);
+        table: &'a Rc<Table>,
+        rewrites: &'a Rewrites,
+    ) -> Result<Self, SqlError> {
+        let (mut key, first) = (key_columns(table), &rewrites.first_key);
+        // What suits a copy that has a key also suits one that has dropped it.
+        if key.is_empty()
+            && rewrites.is_first_key_unique
+            && !rewrites.restates
+            && first.iter().any(|at| rewrites.changed.contains(at))
+            && table.visible_columns().all(|it| it.1.ty.is_ordered())
+        {
+            key.clone_from(first);
         }
-        let audience = Audience::of(&cx.run.catalog, table)?;
-        let identity = identifying_columns(table, &plain);
-        let can_be_searched = identity.iter().all(|at| table.columns[*at].ty.is_ordered());
-        let stages = (can_be_searched && !draws_keys(table, values, &plain)).then(|| {
-            let may_repeat =
-                table.finding_index().is_none() && identity.iter().any(|at| plain.contains_key(at));
-            let resources = cx.executor.spill_resources();
-            (
-                Matching::new(resources, identity.clone(), may_repeat, &audience),
-                Updates::new(cx, table, identity),
-            )
+        // With no key a copy finds a row by all of it, and has nulls in the drawn columns.
+        let all = table.visible_columns().filter(|(at, column)| {
+            !matches!(column.source, Source::Generated(_)) && !rewrites.drawn.contains(at)
         });
-        Ok(Some(Self {
-            cx,
-            table: table.clone(),
-            values,
-            plain,
-            audience,
-            changed: BTreeSet::new(),
-            stages,
-        }))
-    }
-
-    pub async fn add(&mut self, old: &[Row], new: &[Row]) -> Result<(), Failure> {
-        for (old, new) in old.iter().zip(new) {
-            let unknown = (self.plain.keys()).filter(|at| self.plain_value(**at, old).is_none());
-            let (unknown, old) = (Vec::from_iter(unknown.copied()), self.plainly(old, new));
-            let differs = |at: &&usize| !old[**at].is_identical(&new[**at]);
-            self.changed.extend(self.plain.keys().filter(differs));
-            let Some((matching, updates)) = &mut self.stages else {
-                continue;
-            };
-            updates.note_unknown(&unknown);
-            if !Setback::is_absent(matching.add(old, new.clone(), updates).await)? {
-                self.stages = None;
-            }
-        }
-        Ok(())
-    }
-
-    /// The new rows, which were made of those of `from`, must all have been stored.
-    pub async fn close(mut self, from: &Table) -> Result<(), Failure> {
-        let (cx, table) = (self.cx, self.table.oid);
-        let finish = async {
-            let (matching, mut updates) = self.stages.take().ok_or(Setback::MustReplace)?;
-            matching.finish(&mut updates).await?;
-            updates.finish().await
+        let is_keyed = !key.is_empty();
+        let identity = match is_keyed {
+            true => key,
+            false => all.map(|it| it.0).collect(),
         };
-        let is_converted = Setback::is_absent(Box::pin(finish).await)?;
-        let changed = Vec::from_iter(self.changed.iter().copied());
-        let drawn = self.plain.iter().filter(|it| *it.1 == Plain::Drawn);
-        let drawn = Vec::from_iter(drawn.map(|it| *it.0));
-        for name in self.audience.left_out(is_converted, &changed, &drawn) {
-            let warning = left_out(&self.table, name);
-            (cx.executor).tell(Severity::Warning, warning, cx.session_state);
-        }
-        if is_converted || changed.is_empty() {
+        let is_rival = first.iter().all(|at| table.columns[*at].is_visible())
+            && !identity.iter().all(|at| first.contains(at));
+        Ok(Self {
+            cx,
+            table,
+            rewrites,
+            audience: Audience::of(&cx.run.catalog, table)?,
+            identity,
+            is_keyed,
+            rival_key: if is_rival { first.clone() } else { Vec::new() },
+        })
+    }
+
+    async fn tell(&self) -> Result<(), Failure> {
+        let changed = self.visible(&self.rewrites.changed);
+        self.begin().await?;
+        if changed.is_empty() && !self.restates() {
             return Ok(());
         }
-        let header = Record::Replacement {
-            table,
-            changed,
-            drawn,
+        let telling = match Setback::unless_replacing(Box::pin(self.convert()).await)? {
+            Some(telling) => telling,
+            None if changed.is_empty() => return Ok(()),
+            None => {
+                self.begin().await?;
+                Box::pin(self.replace(&changed)).await?
+            }
         };
-        cx.log(&header).await?;
-        self.replace(from).await
+        let drawn = self.visible(&self.rewrites.drawn);
+        for name in self.audience.left_out(telling, &changed, &drawn) {
+            let (cx, warning) = (self.cx, left_out(self.table, name));
+            (cx.executor).tell(Severity::Warning, warning, cx.session_state);
+        }
+        Ok(())
     }
 
-    async fn replace(&self, from: &Table) -> Result<(), Failure> {
-        let (cx, table) = (self.cx, self.table.oid);
-        let mut pages = TableRows::any(&cx.run.reader, from, None);
-        while let Some(rows) = pages.next().await? {
-            for row in &rows {
-                let old = self.convert_plainly(row).await?;
-                cx.log_row(table, Some(&old), None, Part::Unconverted)
-                    .await?;
+    /// Has feeds pass over all that was said of these rewrites before.
+    async fn begin(&self) -> Result<(), Failure> {
+        let header = Record::Rewrites {
+            table: self.table.oid,
+            series: self.rewrites.series,
+            has_new_key: self.rewrites.first_key != key_columns(self.table),
+        };
+        self.cx.log(&header).await
+    }
+
+    async fn convert(&self) -> Result<Telling, Setback> {
+        let columns = &self.table.columns;
+        let can_be_searched = self.identity.iter().all(|at| columns[*at].ty.is_ordered());
+        // A copy that has numbered its rows itself would not find them by our numbers.
+        let is_numbered = |at: &usize| self.rewrites.numbered.contains(at);
+        if !can_be_searched
+            || self.identity.iter().any(is_numbered)
+            || (!self.is_keyed && self.has_unique_numbers())
+        {
+            return Err(Setback::MustReplace);
+        }
+        let (mut matching, mut updates) = (Matching::new(self), Updates::new(self));
+        let mut pairs = self.pairs();
+        while let Some(pairs) = pairs.next().await? {
+            for (old, new) in pairs {
+                let new = if self.is_keyed {
+                    new
+                } else {
+                    self.undrawn(new)
+                };
+                matching.add(old, new, &mut updates).await?;
             }
         }
-        let reader = new_rows_reader(cx).await?;
-        for is_insert in [false, true] {
-            let mut pages = TableRows::any(&reader, &self.table, None);
-            while let Some(rows) = pages.next().await? {
-                for row in &rows {
-                    let (old, new) = ((!is_insert).then_some(row), is_insert.then_some(row));
-                    cx.log_row(table, old, new, Part::Replacement).await?;
-                    cx.breathe(1);
-                }
+        matching.finish(&mut updates).await?;
+        let telling = updates.finish().await?;
+        if !self.is_keyed && !self.visible(&self.rewrites.drawn).is_empty() {
+            self.log_drawn_values().await?;
+        }
+        Ok(telling)
+    }
+
+    /// They come last, so that a copy with no key has them whether or not it ran the `USING`s.
+    async fn log_drawn_values(&self) -> Result<(), Failure> {
+        let (cx, table, mut pairs) = (self.cx, self.table.oid, self.pairs());
+        while let Some(pairs) = pairs.next().await? {
+            for (_, new) in pairs {
+                let old = self.undrawn(new.clone());
+                (cx.log_row(table, Some(&old), Some(&new), Part::Conversion)).await?;
+                cx.breathe(1);
             }
         }
         Ok(())
     }
 
-    /// The new row, as a copy has it that was altered without `USING` and without volatile defaults.
-    fn plainly(&self, old: &Row, new: &Row) -> Row {
-        let value =
-            |(at, new): (usize, &Value)| self.plain_value(at, old).unwrap_or_else(|| new.clone());
-        new.iter().enumerate().map(value).collect()
+    fn undrawn(&self, mut row: Row) -> Row {
+        (self.rewrites.drawn.iter()).for_each(|at| row[*at] = Value::Null);
+        row
     }
 
-    /// The same from the old row alone.
-    async fn convert_plainly(&self, old: &Row) -> Result<Row, Failure> {
-        let mut row = Row::with_capacity(self.values.len());
-        for (at, value) in self.values.iter().enumerate() {
-            match self.plain_value(at, old) {
-                Some(value) => row.push(value),
-                None => row.append(
-                    &mut self
-                        .cx
-                        .evaluate(from_ref(value), from_ref(old), &[])
-                        .await?[0],
-                ),
-            }
-        }
-        Ok(row)
+    /// Whether even the rows that seem unchanged are to be logged.
+    fn restates(&self) -> bool {
+        let unknown = self.visible(&self.rewrites.unknown);
+        self.is_keyed
+            && (self.rewrites.restates || unknown.iter().any(|at| !self.identity.contains(at)))
     }
 
-    /// `None` if no cast gives it. A copy is then taken to have the new value.
-    fn plain_value(&self, at: usize, old: &Row) -> Option<Value> {
-        match self.plain.get(&at)? {
-            Plain::Cast(cast) => self.cx.services().evaluate_at_once(cast, old, &[]).ok(),
-            Plain::Uncastable => None,
-            Plain::Drawn => Some(Value::Null),
+    /// Whether a converted copy may have given our unique numbers to other rows.
+    fn has_unique_numbers(&self) -> bool {
+        let (unique, mut is_found) = (self.table.all_indexes().filter(|it| it.is_unique()), false);
+        for expr in unique.flat_map(|it| it.expressions()) {
+            expr.each_column(&mut |at| is_found |= self.rewrites.numbered.contains(&at));
         }
+        is_found
+    }
+
+    fn visible(&self, columns: &BTreeSet<usize>) -> Vec<usize> {
+        let is_visible = |at: &usize| self.table.columns[*at].is_visible();
+        columns.iter().copied().filter(is_visible).collect()
+    }
+
+    fn pairs(&self) -> Pairs<'a> {
+        Pairs::of(&self.cx.run.reader, self.table, self.rewrites)
+    }
+
+    /// With no `order`, it keeps rows in the order in which they come.
+    fn sorter(&self, order: impl IntoIterator<Item = usize>) -> Sorter {
+        Sorter::of_rows(&self.cx.executor.spill_resources(), by_columns(order))
     }
 }
 
-/// Shows the new rows, and adds nothing to the transaction's read set.
-async fn new_rows_reader(cx: &Context<'_>) -> Result<Reader, Failure> {
-    let mut txn = cx.txn().await;
-    txn.peek().await?;
-    let reader = txn.reader();
-    txn.end_peek();
-    Ok(reader)
+async fn push(sorter: &mut Sorter, row: Row) -> Result<(), Setback> {
+    sorter.add_rows([row]).await.map_err(Setback::of_sorter)
 }
 
-/// Those by which a copy finds a row. With no key that is all of them, and it has nulls in the new ones.
-fn identifying_columns(table: &Table, plain: &BTreeMap<usize, Plain>) -> Vec<usize> {
-    let all = table.visible_columns().filter(|(at, column)| {
-        !matches!(column.source, Source::Generated(_)) && plain.get(at) != Some(&Plain::Drawn)
-    });
-    (table.finding_index().and_then(|it| it.columns()))
-        .unwrap_or_else(|| all.map(|it| it.0).collect())
+/// Those by which a copy with the same definition finds a row. Empty if it has no key.
+fn key_columns(table: &Table) -> Vec<usize> {
+    (table.finding_index().and_then(|it| it.columns())).unwrap_or_default()
 }
 
-/// Whether a copy that ran the same statement has keys of its own making. It would not find its rows
-/// by ours, or has given our unique numbers to other rows.
-fn draws_keys(table: &Table, values: &[Expr], plain: &BTreeMap<usize, Plain>) -> bool {
-    let counts = |it| matches!(it, Operation::Service(Service::NextValue));
-    let mut is_found = false;
-    for index in table.all_indexes().filter(|it| it.is_unique()) {
-        let finds_rows = table.finding_index().is_some_and(|it| it.oid == index.oid);
-        for expr in index.expressions() {
-            expr.each_column(&mut |at| {
-                is_found |= plain.get(&at) == Some(&Plain::Drawn)
-                    && (finds_rows || values[at].contains(&counts));
-            });
-        }
-    }
-    is_found
+fn are_identical(old: &[Value], new: &[Value]) -> bool {
+    old.iter().zip(new).all(|(old, new)| old.is_identical(new))
 }
 
 fn left_out(table: &Table, publication: &str) -> SqlError {

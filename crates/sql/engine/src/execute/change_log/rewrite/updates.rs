@@ -4,175 +4,197 @@
 //! 2. those that free one which another takes, [in order](super::super::order);
 //! 3. the rest.
 //!
-//! Only the second kind is kept in memory. Where they make a cycle, one row is deleted and inserted.
+//! Only the second kind is kept in memory. Where they make a cycle, or do not fit, a row first moves to
+//! [spare values](super::spares). If it has none, it is deleted and inserted.
 
-use std::rc::Rc;
+use std::collections::BTreeMap;
 
 use base::Key;
-use catalog::Table;
-use changefeed::Part;
+use bytes::Bytes;
+use changefeed::{Part, Telling};
 use planner::RowEvent;
 use types::{Value, row};
 
 use super::super::{EventOrder, record_of};
-use super::{Setback, new_rows_reader};
+use super::spares::Spares;
+use super::{RewriteLog, Setback, are_identical, push};
 use crate::Failure;
-use crate::execute::Context;
+use crate::execute::Row;
 use crate::execute::spill::Sorter;
 
 /// The updates that wait for each other may take this part of a statement's memory.
 const SHARE_OF_MEMORY: usize = 4;
 
 pub struct Updates<'a, 'c> {
-    cx: &'a Context<'c>,
-    table: Rc<Table>,
-    identity: Vec<usize>,
-    /// Whether some row's key has changed.
+    log: &'a RewriteLog<'a, 'c>,
+    /// Whether some row's key or unique number has changed.
     renumbers: bool,
-    /// Whether no cast says what a copy has in some row. Even rows that seem unchanged are then logged.
     restates: bool,
     /// Those that take a unique value, each as its old row and then its new.
     takers: Sorter,
+    spares: Spares<'a, 'c>,
 }
 
 impl<'a, 'c> Updates<'a, 'c> {
-    pub fn new(cx: &'a Context<'c>, table: &Rc<Table>, identity: Vec<usize>) -> Self {
+    pub fn new(log: &'a RewriteLog<'a, 'c>) -> Self {
         Self {
-            cx,
-            table: table.clone(),
-            identity,
-            renumbers: false,
-            restates: false,
-            takers: spool(cx),
+            log,
+            renumbers: log.has_unique_numbers(),
+            restates: log.restates(),
+            takers: log.sorter([]),
+            spares: Spares::new(log),
         }
     }
 
-    pub fn note_unknown(&mut self, columns: &[usize]) {
-        self.restates |= columns.iter().any(|at| !self.identity.contains(at));
-    }
-
-    pub fn note_new_identity(&mut self) {
-        self.renumbers = self.table.finding_index().is_some();
+    pub fn note_new_key(&mut self) {
+        self.renumbers = true;
     }
 
     pub async fn add(&mut self, old: &[Value], new: &[Value]) -> Result<(), Setback> {
-        self.cx.breathe(1);
-        if !self.restates && old.iter().zip(new).all(|(old, new)| old.is_identical(new)) {
+        self.log.cx.breathe(1);
+        let [before, after] = [old, new].map(|it| self.spares.unique_keys(it));
+        self.spares.avoid(&before);
+        self.spares.avoid(&after);
+        if !self.restates && are_identical(old, new) {
             return Ok(());
         }
-        let event = self.event(old, new);
-        if event.takes.is_empty() {
-            return self.log(event, Part::Whole).await;
+        let event = self.event_with_keys([old, new], [before, after]);
+        match event.takes.is_empty() {
+            true => self.log_update(event).await,
+            false => push(&mut self.takers, [old, new].concat()).await,
         }
-        (self.takers.add_rows([[old, new].concat()]).await).map_err(Setback::of_sorter)
     }
 
-    pub async fn finish(mut self) -> Result<(), Setback> {
+    pub async fn finish(mut self) -> Result<Telling, Setback> {
         let mut order = self.take_awaited().await?;
-        for (event, part) in order.take_all() {
-            self.log(event, part).await?;
+        // By the first key that its row has freed.
+        let mut waiting: BTreeMap<Key, Bytes> = BTreeMap::new();
+        for (mut event, part) in order.take_all() {
+            if part == Part::Departure {
+                let [old, new] = self.rows_of(&event)?;
+                let Some(row) = self.spares.waiting_row(&old, &new) else {
+                    self.delete(event, [&old, &new]).await?;
+                    continue;
+                };
+                let row = event.new.insert(row::encode(&row));
+                waiting.insert(event.frees[0].clone(), row.clone());
+            } else if part == Part::Arrival {
+                match waiting.remove(&event.frees[0]) {
+                    Some(row) => event.old = Some(row),
+                    // Its update is then for the consumers that are given neither half.
+                    None => {
+                        self.log_half(RowEvent {
+                            old: None,
+                            ..event.clone()
+                        })
+                        .await?
+                    }
+                }
+            }
+            self.log_update(event).await?;
         }
-        let rest = std::mem::replace(&mut self.takers, spool(self.cx));
+        let rest = std::mem::replace(&mut self.takers, self.log.sorter([]));
         let mut rest = rest.finish().await.map_err(Setback::of_sorter)?;
         while let Some(pair) = rest.next_if(|_| true).await.map_err(Setback::of_sorter)? {
-            self.log(self.event_of(&pair), Part::Whole).await?;
+            self.log_update(self.event(halves(&pair))).await?;
         }
-        Ok(())
+        Ok(match self.renumbers {
+            true => Telling::Rekeying,
+            false => Telling::Conversion,
+        })
     }
 
     /// Takes out of `takers` those that free a value which some new row has.
     async fn take_awaited(&mut self) -> Result<EventOrder, Setback> {
-        let (cx, mut order) = (self.cx, EventOrder::default());
-        let all = std::mem::replace(&mut self.takers, spool(cx));
+        let (cx, mut order) = (self.log.cx, EventOrder::default());
+        let all = std::mem::replace(&mut self.takers, self.log.sorter([]));
         let mut all = all.finish().await.map_err(Setback::of_sorter)?;
-        let reader = new_rows_reader(cx).await?;
+        let room_bytes = cx.executor.settings.max_held_bytes / SHARE_OF_MEMORY;
+        // Nothing says which row of a converted copy has which number.
+        let are_all_awaited = self.log.has_unique_numbers();
         while let Some(pairs) = (all.take(cx.batch_rows()).await).map_err(Setback::of_sorter)? {
-            let events = Vec::from_iter(pairs.iter().map(|it| self.event_of(it)));
+            let events = Vec::from_iter(pairs.iter().map(|it| self.event(halves(it))));
             let freed = Vec::from_iter(events.iter().flat_map(|it| it.frees.clone()));
-            let mut holders = reader.get(&freed).await.map_err(Failure::from)?.into_iter();
+            let holders = cx.run.reader.get(&freed).await.map_err(Failure::from)?;
+            let mut holders = holders.into_iter();
             for (pair, event) in pairs.into_iter().zip(events) {
-                match holders.by_ref().take(event.frees.len()).flatten().count() {
-                    0 => (self.takers.add_rows([pair]).await).map_err(Setback::of_sorter)?,
-                    _ => order.keep(event),
+                let is_awaited = holders.by_ref().take(event.frees.len()).flatten().count() > 0;
+                if are_all_awaited || (is_awaited && order.size_bytes() > room_bytes) {
+                    self.set_aside(halves(&pair)).await?;
+                } else if is_awaited {
+                    order.keep(event);
+                } else {
+                    push(&mut self.takers, pair).await?;
                 }
-            }
-            if order.size_bytes() > cx.executor.settings.max_held_bytes / SHARE_OF_MEMORY {
-                return Err(Setback::MustReplace);
             }
             order.charge_to(cx)?;
         }
         Ok(order)
     }
 
-    /// `part` is as [`EventOrder`] gives it.
-    async fn log(&self, event: RowEvent, part: Part) -> Result<(), Setback> {
-        self.cx.breathe(1);
+    /// Has a row free its unique values now, and take its new ones among the last.
+    async fn set_aside(&mut self, [old, new]: [&[Value]; 2]) -> Result<(), Setback> {
+        let row = (self.spares.waiting_row(old, new)).ok_or(Setback::MustReplace)?;
+        if !are_identical(old, &row) || self.log.has_unique_numbers() {
+            self.log_update(self.event([old, &row])).await?;
+        }
+        push(&mut self.takers, [&row, new].concat()).await
+    }
+
+    async fn delete(&self, event: RowEvent, [old, new]: [&Row; 2]) -> Result<(), Setback> {
         // A converted copy would not find the old row to delete, and so refuse the new one.
-        if part == Part::Departure && !self.keeps_identity(&event)? {
+        let mut finding = self.log.identity.iter().chain(&self.log.rival_key);
+        if finding.any(|at| old[*at] != new[*at]) {
             return Err(Setback::MustReplace);
         }
-        if part != Part::Whole {
-            let mut half = event.clone();
-            half.new.take_if(|_| part == Part::Departure);
-            half.old.take_if(|_| part == Part::Arrival);
-            self.cx.log(&record_of(half, Part::Rekeying)).await?;
-        }
-        // An arrival's update is for the consumers that are given neither half.
-        let part = match part {
-            Part::Departure => return Ok(()),
-            _ if self.renumbers => Part::Rekeying,
-            _ if self.restates => Part::Restatement,
-            _ => Part::Conversion,
+        self.log_half(RowEvent { new: None, ..event }).await
+    }
+
+    async fn log_half(&self, event: RowEvent) -> Result<(), Setback> {
+        Ok(self.log.cx.log(&record_of(event, Part::Rekeying)).await?)
+    }
+
+    async fn log_update(&self, event: RowEvent) -> Result<(), Setback> {
+        self.log.cx.breathe(1);
+        let part = match (self.renumbers, self.restates) {
+            (true, _) => Part::Rekeying,
+            (false, true) => Part::Restatement,
+            (false, false) => Part::Conversion,
         };
-        Ok(self.cx.log(&record_of(event, part)).await?)
+        Ok(self.log.cx.log(&record_of(event, part)).await?)
     }
 
-    fn keeps_identity(&self, event: &RowEvent) -> Result<bool, Failure> {
-        let [old, new] =
-            [&event.old, &event.new].map(|it| self.table.decode(it.as_deref().unwrap_or_default()));
-        let (old, new) = (old?, new?);
-        Ok(self.identity.iter().all(|at| old[*at] == new[*at]))
+    fn rows_of(&self, event: &RowEvent) -> Result<[Row; 2], Failure> {
+        let decode = |it: &Option<Bytes>| self.log.table.decode(it.as_deref().unwrap_or_default());
+        Ok([decode(&event.old)?, decode(&event.new)?])
     }
 
-    fn event_of(&self, pair: &[Value]) -> RowEvent {
-        let (old, new) = pair.split_at(pair.len() / 2);
-        self.event(old, new)
+    fn event(&self, rows: [&[Value]; 2]) -> RowEvent {
+        self.event_with_keys(rows, rows.map(|it| self.spares.unique_keys(it)))
     }
 
-    fn event(&self, old: &[Value], new: &[Value]) -> RowEvent {
+    fn event_with_keys(
+        &self,
+        [old, new]: [&[Value]; 2],
+        [before, after]: [Vec<Option<Key>>; 2],
+    ) -> RowEvent {
         let (mut frees, mut takes) = (Vec::new(), Vec::new());
-        for (before, after) in self.unique_keys(old).zip(self.unique_keys(new)) {
+        for (before, after) in before.into_iter().zip(after) {
             if before != after {
                 frees.extend(before);
                 takes.extend(after);
             }
         }
         RowEvent {
-            table: self.table.oid,
+            table: self.log.table.oid,
             old: Some(row::encode(old)),
             new: Some(row::encode(new)),
             frees,
             takes,
         }
     }
-
-    /// The row's key in each unique index, but for its identity, which no update takes from another row.
-    /// If a key cannot be worked out, no copy has the row in such an index.
-    fn unique_keys(&self, row: &[Value]) -> impl Iterator<Item = Option<Key>> {
-        let (table, catalog) = (&*self.table, &self.cx.run.catalog);
-        let is_wanted = move |index: &&catalog::Index| {
-            index.is_unique() && table.finding_index().is_none_or(|it| it.oid != index.oid)
-        };
-        let primary = table.primary_index.iter().filter(is_wanted);
-        let others = table.indexes.iter().filter(is_wanted).map(move |index| {
-            let entry = table.entry(index, row, catalog).ok()??;
-            entry.is_unique.then_some(entry.key)
-        });
-        primary.map(move |_| Some(table.key_of(row))).chain(others)
-    }
 }
 
-/// Keeps rows in the order in which they come.
-fn spool(cx: &Context<'_>) -> Sorter {
-    Sorter::of_rows(&cx.executor.spill_resources(), Vec::new())
+fn halves(pair: &[Value]) -> [&[Value]; 2] {
+    pair.split_at(pair.len() / 2).into()
 }

@@ -1,0 +1,140 @@
+"""A copy may have run all the steps of a rewrite's transaction, with or without their USINGs."""
+
+import re
+
+from feeds import expect_alike, subscribed
+from rig import case, expect
+
+# What is in brackets is left out by a plain copy.
+CENTS = "ALTER TABLE T ALTER amount TYPE bigint [USING amount * 100]"
+NEXT_ID = "ALTER TABLE T ALTER id TYPE bigint [USING id + 1]"
+NEXT_CODE = "ALTER TABLE T ALTER code TYPE bigint [USING code + 1]"
+DATES = "ALTER TABLE T ALTER code TYPE date USING date '2020-01-01' + code"
+DROP_KEY, NEW_KEY = "ALTER TABLE T DROP CONSTRAINT T_pkey", "ALTER TABLE T ADD PRIMARY KEY (code)"
+KEYED, LOOSE = "PRIMARY KEY", "NOT NULL"
+
+
+def spelled(steps, table, has_using=True):
+    text = re.sub(r"\bT(?=\b|_pkey)", table, "; ".join(steps))
+    return re.sub(r"\[(.*?)\]", r"\1" if has_using else "", text)
+
+
+def migrate(db, *migrations, has_using=True, skips="^$"):
+    """Each migration is a kind of key and some steps, and has a table of its own. The copy runs all steps that it does not skip."""
+    tables = {f"t{n}": it for n, it in enumerate(migrations)}
+    schema = "; ".join(
+        f"CREATE TABLE {name} (id int {key}, code int NOT NULL, amount int, note text)"
+        + f"; ALTER TABLE {name} REPLICA IDENTITY FULL" * (key == LOOSE)
+        for name, (key, *_) in tables.items()
+    )
+    with subscribed(db, schema, "SELECT", copies=False) as (source, copy):
+        source(*(f"INSERT INTO {name} SELECT n, n, n FROM generate_series(1, 6) n" for name in tables))
+        expect_alike(source, copy, "SELECT")
+        for name, (_, *steps) in tables.items():
+            copy(spelled([it for it in steps if not re.search(skips, it)], name, has_using))
+            source(spelled(steps, name))
+        expect_alike(source, copy, "SELECT")
+        wrong = [name for name in tables if source(f"TABLE {name} ORDER BY 1") != copy(f"TABLE {name} ORDER BY 1")]
+        expect(not wrong, f"the copies of {wrong} are wrong")
+
+
+@case("hang")
+def a_rewrite_may_precede_a_column_that_is_added_filled_and_required(db):
+    """The column is null as the rewrite leaves it."""
+    fill = "UPDATE T SET currency = 'EUR'"
+    migrate(db, [KEYED, CENTS, "ALTER TABLE T ADD currency text", fill, "ALTER TABLE T ALTER currency SET NOT NULL"])
+
+
+RETYPED = [[key, first, DATES] for key in [KEYED, LOOSE] for first in [CENTS, NEXT_ID]]
+REKEYED = [
+    [KEYED, NEXT_CODE, f"{DROP_KEY}, ADD PRIMARY KEY (code)"],
+    [KEYED, NEXT_CODE, DROP_KEY, NEW_KEY],
+    [KEYED, DROP_KEY, NEXT_CODE, NEW_KEY],
+    [KEYED, f"{NEXT_CODE}, DROP CONSTRAINT T_pkey, ADD PRIMARY KEY (code)"],
+    [KEYED, NEXT_ID, DROP_KEY, NEW_KEY],
+    [KEYED, NEXT_ID, DROP_KEY],
+    [KEYED, CENTS, DROP_KEY, NEW_KEY],
+    [LOOSE, NEXT_CODE, NEW_KEY],
+    [KEYED, NEXT_CODE, "ALTER TABLE T ADD UNIQUE (code)"],
+]
+BESIDE_A_DELETE = [[KEYED, first, "DELETE FROM T WHERE code = 3", DATES] for first in [CENTS, NEXT_ID]]
+
+
+@case("hang")
+def a_rewrite_may_precede_another_columns_change_of_type(db):
+    """The new type cannot read that column's old values."""
+    migrate(db, [KEYED, CENTS, "ALTER TABLE T ALTER code TYPE boolean USING code > 2"], *RETYPED)
+
+
+@case("hang")
+def a_rewritten_column_may_go_on_to_become_the_key(db):
+    """Some of its new values are other rows' old ones."""
+    migrate(db, *REKEYED)
+
+
+@case("hang")
+def a_copy_may_change_its_key_after_a_rewrite(db):
+    """It still finds its rows by the old one."""
+    migrate(db, *REKEYED[:3], *REKEYED[4:], skips="KEY|pkey")
+
+
+@case("hang")
+def a_write_may_come_between_a_rewrite_and_a_change_of_type(db):
+    """If it goes by rewritten keys, those must be sent before it."""
+    migrate(db, *BESIDE_A_DELETE)
+
+
+@case("hang")
+def a_rewrite_may_precede_a_write_that_mends_rows_for_a_new_rule(db):
+    """The copy refuses the rows as the rewrite left them."""
+    mend, rules = "UPDATE T SET note = ''", ["ALTER note SET NOT NULL", "ADD CHECK (note IS NOT NULL)"]
+    migrate(db, *([KEYED, first, mend, f"ALTER TABLE T {rule}"] for first in [CENTS, NEXT_ID] for rule in rules))
+
+
+@case("wrong")
+def two_rewrites_move_no_row_of_a_copy_that_ran_both(db):
+    """A row has become what the first rewrite took away."""
+    migrate(db, [KEYED, NEXT_ID, "ALTER TABLE T ALTER id TYPE int USING id - 3"], [LOOSE, NEXT_ID, NEXT_CODE])
+
+
+@case("wrong")
+def a_rewrite_may_precede_the_drop_of_all_that_told_its_rows_apart(db):
+    """Then one row has become what another was."""
+    drop = ["ALTER TABLE T ALTER amount TYPE bigint USING amount * 2", "ALTER TABLE T DROP id", "ALTER TABLE T DROP code"]
+    migrate(db, [KEYED, *drop], [LOOSE, *drop])
+
+
+@case("hang", control=False)
+def a_copy_that_left_out_the_using_follows_a_write_before_a_new_unique_index(db):
+    """Open: the write has a new value, which another row of the copy still has as its old one."""
+    steps = [NEXT_CODE, "UPDATE T SET note = '' WHERE id = 1", "ALTER TABLE T ADD UNIQUE (code)"]
+    migrate(db, [KEYED, *steps], has_using=False, skips="^UPDATE")
+
+
+@case("hang")
+def a_write_by_rewritten_keys_may_precede_a_change_of_type_by_a_function(db):
+    """Open: the new keys must come before the write, and a feed cannot call the function on those rows."""
+    function = "CREATE FUNCTION day(int) RETURNS date LANGUAGE plpgsql AS $$ BEGIN RETURN date '2020-01-01' + $1; END $$"
+    migrate(db, [KEYED, function, NEXT_ID, "DELETE FROM T WHERE code = 3", "ALTER TABLE T ALTER code TYPE date USING day(code)"])
+
+
+@case("wrong", control=False, seconds=90)
+def a_copy_that_left_out_each_using_follows_a_migration(db):
+    """The last has a rewrite that is rolled back."""
+    undone = [KEYED, "BEGIN", CENTS, "SAVEPOINT s", NEXT_ID, "ROLLBACK TO s", DATES, "COMMIT"]
+    migrate(db, *RETYPED, *REKEYED, *BESIDE_A_DELETE, undone, has_using=False, skips="^DELETE")
+
+
+@case("wrong", control=False, seconds=90)
+def a_copy_that_left_out_each_using_may_change_its_key_afterwards(db):
+    """That is what the manual of 0.4.0 said to do."""
+    migrate(db, *REKEYED, has_using=False, skips="KEY|pkey")
+
+
+@case("wrong", control=False)
+def a_keyless_copy_that_ran_the_using_is_given_drawn_values(db):
+    """It has run one step as the source did, and the other plainly."""
+    with subscribed(db, "CREATE TABLE t (amount int)", "INSERT INTO t VALUES (1), (1), (2)") as (source, copy):
+        copy(spelled([CENTS, "ALTER TABLE T ADD token uuid"], "t"))
+        source(spelled([f"{CENTS}, ADD token uuid DEFAULT gen_random_uuid()"], "t"))
+        expect_alike(source, copy, "TABLE t ORDER BY token")

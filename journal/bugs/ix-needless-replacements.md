@@ -11,5 +11,6 @@ Status: mended
 **Fix.** A row waits at a spare value (`rewrite/spares.rs`). Rows are paired within their filters, and equal rows make a detour (`rewrite/matching.rs`).
 
 **Cost.** A consumer sees the spare value, within the transaction. A check that only the copy has may refuse it.
+Beside row filters, a rewrite gets `40001` if a publication or a `test_decoding` slot appears before its commit, since it has logged only for the earlier ones.
 
 **Test.** In `tests/known-bugs/cases/feed_rewrites.py`: `a_copy_keeps_its_own_columns…`, `spare_values…`, `a_copy_of_some_rows_that…`, `equal_rows_with…` and `a_copy_that_numbered…`.

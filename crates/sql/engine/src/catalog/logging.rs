@@ -19,6 +19,7 @@ use planner::{KeyChanges, UnloggedWrites};
 
 use super::draft::overlay;
 use super::news::announce;
+use super::rewrites::Consumers;
 use super::stored::Entry;
 use super::{Draft, Rewrites, Settled};
 use crate::Failure;
@@ -37,6 +38,7 @@ pub struct Logging {
     additions: usize,
     /// The latest of each table.
     rewrites: Option<Rc<OrdMap<Oid, Rewrites>>>,
+    consumers: Option<Rc<Consumers>>,
 }
 
 /// Some definitions that bear on what is published, and the tables left out of the log before the next.
@@ -88,6 +90,13 @@ impl Draft {
 
     pub fn rewrites_of(&self, table: Oid) -> Option<&Rewrites> {
         self.logging.rewrites.as_ref()?.get(&table)
+    }
+
+    /// For a rewrite that is logged under `visible`, which is `committed` with its own changes.
+    pub fn note_consumers(&mut self, committed: &Catalog, visible: &Catalog) {
+        let first = || Consumers::of(committed).into();
+        Rc::make_mut(self.logging.consumers.get_or_insert_with(first)).heeds_filters |=
+            Consumers::have_filters(visible);
     }
 
     pub fn note_rewrites(&mut self, table: Oid, rewrites: Rewrites) {
@@ -158,6 +167,10 @@ impl Draft {
     /// Fails if a feed could not tell rightly of its commit under the `committed` catalog.
     pub(super) fn check_logging(&self, committed: &Rc<Catalog>) -> Result<(), Failure> {
         let logging = &self.logging;
+        if (logging.consumers.as_ref()).is_some_and(|it| !it.stand_for(committed)) {
+            let rewritten = logging.rewrites.iter().flat_map(|it| it.keys().copied());
+            check_unpublished(rewritten, &self.over(committed))?;
+        }
         if !committed.may_log_changes() || logging.unlogged.iter().next().is_none() {
             return Ok(());
         }

@@ -47,6 +47,38 @@ pub struct Told {
     pub is_followed: bool,
 }
 
+/// Whom others had made the database's consumers, when a transaction first logged a rewrite.
+#[derive(Clone)]
+pub struct Consumers {
+    publications: Vec<Rc<Publication>>,
+    is_decoded_whole: bool,
+    /// Whether any of its rewrites has been logged to suit a row filter.
+    pub heeds_filters: bool,
+}
+
+impl Consumers {
+    pub fn of(committed: &Catalog) -> Self {
+        Self {
+            publications: committed.publications().cloned().collect(),
+            is_decoded_whole: committed.is_decoded_whole,
+            heeds_filters: false,
+        }
+    }
+
+    /// Whether rewrites that were logged for them suit those of a later catalog.
+    pub fn stand_for(&self, committed: &Catalog) -> bool {
+        let are_all_known = (self.is_decoded_whole || !committed.is_decoded_whole)
+            && committed
+                .publications()
+                .all(|it| self.publications.contains(it));
+        are_all_known || !(self.heeds_filters || Self::have_filters(committed))
+    }
+
+    pub fn have_filters(catalog: &Catalog) -> bool {
+        catalog.published_tables().any(|it| it.1.filter.is_some())
+    }
+}
+
 impl Rewrites {
     pub fn publishing_of(table: &Rc<Table>, catalog: &Catalog) -> Publishing {
         let way = |it: &Rc<Publication>| Some((it.clone(), catalog.published_as(it, table)?.0.oid));

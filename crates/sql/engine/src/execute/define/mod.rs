@@ -57,7 +57,8 @@ impl Executor {
         let alteration = &mut settled.alteration;
         self.work_on_rows(alteration, &settled.committed, session_state, author.txn)
             .await?;
-        Box::pin(self.log_rewrites(alteration, session_state, author.txn)).await?;
+        Box::pin(self.log_rewrites(alteration, &settled.committed, session_state, author.txn))
+            .await?;
         alteration.notices.drain(..).for_each(|it| sink.notice(it));
         alteration
             .warnings

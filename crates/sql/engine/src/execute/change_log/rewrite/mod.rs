@@ -27,7 +27,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use binder::definition::Alteration;
-use catalog::{Source, Table};
+use catalog::{Catalog, Source, Table};
 use changefeed::{Audience, Part, Record, Telling};
 use coordinator::Transaction;
 use planner::PlanContext;
@@ -93,6 +93,7 @@ impl Executor {
         Alteration {
             catalog, changed, ..
         }: &Alteration,
+        committed: &Catalog,
         session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<(), Failure> {
@@ -102,6 +103,10 @@ impl Executor {
                 .filter(is_due)
                 .cloned();
             if let Some(rewrites) = due {
+                session_state
+                    .draft
+                    .borrow_mut()
+                    .note_consumers(committed, catalog);
                 // This shows the new rows, and adds nothing to the transaction's read set.
                 txn.peek().await?;
                 let run = Run::for_upkeep(PlanContext::new(catalog), txn);

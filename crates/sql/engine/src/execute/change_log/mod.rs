@@ -5,7 +5,9 @@
 //! their keys, and a feed finds their rows among the commit's versions.
 
 mod order;
+mod precedence;
 mod rewrite;
+mod spilled;
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -44,19 +46,15 @@ impl Context<'_> {
             events.rows.iter().for_each(|it| self.leave_out(it));
             return Ok(());
         }
-        for (event, part) in self.put_in_order(events).await? {
-            if self
-                .session_state
-                .draft
-                .borrow()
-                .leaves_unlogged(event.table)
-            {
-                self.leave_out(&event);
-            } else {
-                self.log(&record_of(event, part)).await?;
-            }
+        self.log_in_order(events).await
+    }
+
+    async fn log_event(&self, event: RowEvent, part: Part) -> Result<(), Failure> {
+        if (self.session_state.draft.borrow()).leaves_unlogged(event.table) {
+            self.leave_out(&event);
+            return Ok(());
         }
-        Ok(())
+        self.log(&record_of(event, part)).await
     }
 
     fn leave_out(&self, event: &RowEvent) {

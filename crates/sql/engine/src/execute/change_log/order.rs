@@ -13,15 +13,21 @@
 //! A statement changes each row once, so each key is freed at most once.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
-use base::{HashMap, HashSet, Key};
+use base::{HashMap, Key};
 use changefeed::Part;
 use coordinator::{Aim, Change, Mode};
 use planner::{Events, RowEvent};
 
+use super::precedence::Precedence;
+use super::spilled::SpilledEvents;
 use crate::Failure;
 use crate::execute::Context;
 use crate::execute::memory::Share;
+
+/// Events that take more than this part of a statement's memory go to disk.
+const SHARE_OF_MEMORY: usize = 16;
 
 #[derive(Default)]
 pub struct EventOrder {
@@ -34,13 +40,53 @@ pub struct EventOrder {
     arrivals: usize,
     bytes: usize,
     share: Share,
+    /// If so, it has all that wait.
+    spilled: Option<Box<SpilledEvents>>,
+    /// Keeps a statement's other writes out while those are taken away to be added to.
+    turn: Rc<tokio::sync::Mutex<()>>,
 }
 
 type Ordered = Vec<(RowEvent, Part)>;
 
 impl Context<'_> {
-    /// Those that can be logged by now, of these events and earlier ones.
-    pub(super) async fn put_in_order(&self, events: Events) -> Result<Ordered, Failure> {
+    /// Logs those that can be by now, of these events and earlier ones.
+    pub(super) async fn log_in_order(&self, events: Events) -> Result<(), Failure> {
+        let turn = (self.run.event_order.borrow_mut().get_or_insert_default())
+            .turn
+            .clone();
+        let _turn = turn.lock().await;
+        for (event, part) in self.put_in_order(events).await? {
+            self.log_event(event, part).await?;
+        }
+        let spill =
+            (self.run.event_order.borrow_mut().as_mut()).and_then(|it| it.take_to_spill(self));
+        if let Some((spilled, events)) = spill {
+            Box::pin(self.spill_events(spilled, events)).await?;
+        }
+        Ok(())
+    }
+
+    async fn spill_events(
+        &self,
+        mut spilled: Box<SpilledEvents>,
+        events: Vec<RowEvent>,
+    ) -> Result<(), Failure> {
+        for event in events {
+            spilled.add(event).await?;
+            self.breathe(1);
+        }
+        if let Some(order) = &mut *self.run.event_order.borrow_mut() {
+            assert!(order.is_empty(), "no other write has had a turn");
+            order.charge_to(self)?;
+            if order.arrivals != order.moves {
+                order.spilled = Some(spilled);
+                return Ok(());
+            }
+        }
+        spilled.log(self).await
+    }
+
+    async fn put_in_order(&self, events: Events) -> Result<Ordered, Failure> {
         let is_large = (self.run.event_order.borrow().as_ref())
             .is_some_and(|it| it.bytes > self.executor.settings.max_held_bytes / 64);
         let are_keys_vacant = is_large && self.are_keys_vacant(&events.rows).await?;
@@ -65,7 +111,19 @@ impl Context<'_> {
 
 impl EventOrder {
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        self.waiting.is_empty() && self.spilled.is_none()
+    }
+
+    /// The events that are on disk, and those that should join them, if any should be there.
+    fn take_to_spill(&mut self, cx: &Context<'_>) -> Option<(Box<SpilledEvents>, Vec<RowEvent>)> {
+        let is_full = self.bytes > cx.executor.settings.max_held_bytes / SHARE_OF_MEMORY;
+        let spilled =
+            (self.spilled.take()).or_else(|| is_full.then(|| SpilledEvents::new(cx).into()))?;
+        (self.holders, self.bytes) = Default::default();
+        Some((
+            spilled,
+            std::mem::take(&mut self.waiting).into_values().collect(),
+        ))
     }
 
     pub(super) fn size_bytes(&self) -> usize {
@@ -87,10 +145,24 @@ impl EventOrder {
 
     /// For when no event that is yet to come frees a key of those that wait.
     pub(super) fn take_all(&mut self) -> Ordered {
-        let mut ordered = Vec::with_capacity(self.waiting.len());
-        while let Some((&number, _)) = self.waiting.first_key_value() {
-            self.take_after_holders(number, &mut ordered);
+        let (numbers, mut precedence) =
+            (Vec::from_iter(self.waiting.keys()), Precedence::default());
+        let place = |number| numbers.partition_point(|it| *it < number) as u32;
+        for (taker, event) in (0..).zip(self.waiting.values()) {
+            let holders = event.takes.iter().filter_map(|key| self.holders.get(key));
+            holders.for_each(|holder| precedence.add(taker, place(holder)));
         }
+        let mut events = Vec::from_iter(std::mem::take(&mut self.waiting).into_values().map(Some));
+        (self.holders, self.bytes) = Default::default();
+        let mut ordered = Vec::with_capacity(events.len());
+        precedence.sort(events.len() as u32, |at, part| {
+            let event = &mut events[at as usize];
+            let event = match part {
+                Part::Departure => event.clone(),
+                _ => event.take(),
+            };
+            ordered.extend(event.map(|it| (it, part)));
+        });
         ordered
     }
 
@@ -99,6 +171,15 @@ impl EventOrder {
         self.arrivals += events.arrivals;
         for event in events.rows {
             self.keep(event);
+        }
+        if self.spilled.is_some() {
+            // Any of those may free a key that one of these takes.
+            for number in first..self.added {
+                if self.waiting[&number].takes.is_empty() {
+                    ordered.push((self.take(number), Part::Whole));
+                }
+            }
+            return ordered;
         }
         if self.arrivals == self.moves {
             return self.take_all();
@@ -111,31 +192,6 @@ impl EventOrder {
             }
         }
         ordered
-    }
-
-    /// A depth-first search.
-    fn take_after_holders(&mut self, first: u64, ordered: &mut Ordered) {
-        let (mut path, mut seen) = (vec![first], HashSet::from_iter([first]));
-        let mut departed = HashSet::default();
-        while let Some(&number) = path.last() {
-            match self.holder_for(number) {
-                Some(holder) if seen.insert(holder) => path.push(holder),
-                Some(holder) => {
-                    self.free_keys_of(holder);
-                    departed.insert(holder);
-                    ordered.push((self.waiting[&holder].clone(), Part::Departure));
-                }
-                None => {
-                    let part = if departed.contains(&number) {
-                        Part::Arrival
-                    } else {
-                        Part::Whole
-                    };
-                    ordered.push((self.take(number), part));
-                    path.pop();
-                }
-            }
-        }
     }
 
     /// An event that must come before this one.

@@ -315,6 +315,23 @@ def a_later_change_to_a_row_has_a_later_lsn(db):
     expect(not backwards, f"{len(backwards)} of {len(lsns)} balances have no higher LSN than the one before, such as {backwards[:1]}")
 
 
+@case("hang", control=False, seconds=300)
+def a_published_table_may_shift_more_keys_than_fit_in_memory(db):
+    """Its old and new rows take 600 MB. All but two make a chain, and those exchange their keys."""
+    run = db.session()
+    run("CREATE TABLE seats (id int PRIMARY KEY, origin int, padding text)")
+    for first in range(1, 3001, 500):
+        run(f"INSERT INTO seats SELECT n, n, repeat('x', 100000) FROM generate_series({first}, {first + 499}) n")
+    before = as_text(run("SELECT id, origin FROM seats"))
+    run("CREATE PUBLICATION books FOR TABLE seats (id, origin)")
+    open_feed(run)
+    run("UPDATE seats SET id = CASE WHEN id < 3 THEN 3 - id ELSE id + 1 END")
+    edits = feed(run)
+    kinds = [kind for kind, _, _ in edits if kind != "U"]
+    expect(kinds == ["D", "I"], f"beside updates, the feed has {kinds[:9]}")
+    expect(follow(before, edits, key=1) == as_text(run("SELECT id, origin FROM seats")), "the copy is wrong")
+
+
 @case("wrong")
 def a_database_takes_its_slots_with_it(db):
     """They would keep old versions of every other database's tables."""
@@ -399,6 +416,17 @@ def a_transfer_commits_and_is_whole_though_its_table_was_first_published_meanwhi
     payer(CREDIT, "COMMIT")
     rows = sorted(new for _, _, new in feed(admin))
     expect(rows == [("1", "90"), ("2", "110")], f"the feed has {rows}")
+
+
+@case("lost", control=False)
+def a_rewrite_is_whole_for_a_publication_that_was_made_meanwhile(db):
+    """It has logged only the rows that an earlier one's filter lets through."""
+    admin, migrator = db.session(), db.session()
+    admin(ACCOUNTS, "CREATE PUBLICATION first FOR TABLE accounts WHERE (id = 1)")
+    open_feed(admin)
+    migrator("BEGIN", "ALTER TABLE accounts ALTER balance TYPE int USING balance * 100")
+    admin("CREATE PUBLICATION books FOR ALL TABLES")
+    expect_sent_or_refused(admin, migrator)
 
 
 def transfer_across_a_new_slot(db, first_statement):
@@ -531,9 +559,16 @@ def a_rewrite_of_a_unique_column_keeps_the_copys_own_columns(db):
 
 @case("wrong")
 def a_snapshot_describes_an_array_of_a_domain_as_its_feed_does(db):
-    """Open: a result has the base's array type, so JDBC gives numbers where Debezium expects text, and that takes them for null."""
-    run = db.session()
+    """Under the base's array type, JDBC gives numbers where Debezium expects text, and that takes them for null."""
+    run = db.session(application_name="Debezium General")
     run("CREATE DOMAIN cents AS int", "CREATE TABLE bills (parts cents[])")
     [(announced,)] = run("SELECT atttypid FROM pg_attribute WHERE attrelid = 'bills'::regclass AND attname = 'parts'")
     described = run.connection.execute("SELECT parts FROM bills").description[0].type_code
     expect(described == announced, f"the column is described as type {described}")
+
+
+@case("wrong", control=False)
+def other_clients_are_given_an_array_of_a_domain_as_a_list(db):
+    """The manual promises them the base type."""
+    rows = db.session()("CREATE DOMAIN cents AS int", "SELECT '{1, 2}'::cents[]")
+    expect(rows == [([1, 2],)], f"the driver gives {rows}")

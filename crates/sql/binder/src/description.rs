@@ -97,6 +97,8 @@ pub struct ResultColumn {
     pub collation: Derivation,
     /// If it is simply a column of a table or a view: that relation, and the column's number.
     pub origin: Option<(Oid, i16)>,
+    /// If it is a statement's own column and an array of a domain: that array's row in `pg_type`.
+    pub domain_array: Option<Oid>,
 }
 
 impl ResultColumn {
@@ -107,7 +109,14 @@ impl ResultColumn {
             modifier: None,
             collation: Derivation::declared(ty, None),
             origin: None,
+            domain_array: None,
         }
+    }
+
+    pub(crate) fn note_domain_array(&mut self, catalog: &catalog::Catalog) {
+        let domain = catalog.domain_of(self.ty, self.lasting_modifier());
+        self.domain_array = (domain.filter(|it| it.1.ty != self.ty))
+            .map(|_| catalog.type_oid(self.ty, self.modifier));
     }
 
     /// As a row description gives it, where -1 is none.

@@ -139,7 +139,9 @@ fn bind_with(
     bind: &impl Fn(&mut Scope<'_>) -> Bound<(Work, Option<Vec<ResultColumn>>)>,
 ) -> Bound<BoundStatement> {
     let mut scope = Scope::new(names, &mut inputs);
-    let (mut work, columns) = bind(&mut scope).map_err(|it| type_name::name_types(names, it))?;
+    let (mut work, mut columns) =
+        bind(&mut scope).map_err(|it| type_name::name_types(names, it))?;
+    (columns.iter_mut().flatten()).for_each(|it| it.note_domain_array(&names.catalog));
     let field_modifiers = match columns.as_deref() {
         Some([only]) => scope.field_modifiers(only),
         _ => None,

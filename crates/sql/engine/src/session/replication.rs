@@ -21,6 +21,14 @@ impl Session {
         Ok(())
     }
 
+    /// Whether a result that is an array of a domain is described by its own type, as in PostgreSQL.
+    /// Debezium's snapshot has null for it otherwise. Other clients are promised the base's array
+    /// type, for which their drivers give a list and not a string.
+    pub fn names_arrays_of_domains(&self) -> bool {
+        (self.session_state.variables.show("application_name"))
+            .is_ok_and(|it| it.starts_with("Debezium"))
+    }
+
     pub fn takes_replication_commands(&self) -> bool {
         self.session_state.replication.takes_commands
     }

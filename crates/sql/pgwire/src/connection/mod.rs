@@ -160,6 +160,7 @@ impl<'a> Connection<'a> {
         if let Some(warning) = self.session.warning_for_a_dump() {
             self.output.replies.report(Severity::Warning, &warning);
         }
+        self.output.replies.names_arrays_of_domains = self.session.names_arrays_of_domains();
         self.say_ready();
         let (observer, turn) = (Observer::default(), self.turn.clone());
         loop {

@@ -41,6 +41,8 @@ pub struct Replies {
     pub bytes: Vec<u8>,
     /// That of the client.
     pub encoding: Encoding,
+    /// See [`engine::Session::names_arrays_of_domains`].
+    pub names_arrays_of_domains: bool,
 }
 
 impl Replies {
@@ -124,7 +126,7 @@ impl Replies {
     }
 
     pub fn row_description(&mut self, columns: &[ResultColumn], formats: &Formats) {
-        let encoding = self.encoding;
+        let (encoding, names_arrays) = (self.encoding, self.names_arrays_of_domains);
         self.message(b'T', |out| {
             out.put_u16(columns.len() as u16);
             for (index, column) in columns.iter().enumerate() {
@@ -132,7 +134,10 @@ impl Replies {
                 let (relation, number) = column.origin.map_or((0, 0), |it| (it.0.0, it.1));
                 out.put_u32(relation);
                 out.put_i16(number);
-                out.put_u32(column.ty.oid());
+                // A binary array names its elements' base type.
+                let own = (column.domain_array)
+                    .filter(|_| names_arrays && formats.of(index) == Format::Text);
+                out.put_u32(own.map_or(column.ty.oid(), |it| it.0));
                 out.put_i16(column.ty.size_bytes());
                 out.put_i32(column.type_modifier());
                 out.put_u16(format_code(formats.of(index)));

@@ -65,8 +65,10 @@ impl Job<'_> {
     }
 
     async fn begin_or_go_on(&self) -> Result<Infallible, Error> {
+        // In this order, or a running follower could publish a later moment than the snapshot.
+        let manifest = read_manifest(self.repository).await?;
         let mut txn = self.begin().await?;
-        let manifest = match read_manifest(self.repository).await? {
+        let manifest = match manifest {
             Some(manifest) => self.own(manifest)?,
             None => {
                 let manifest = self.write_snapshot(&txn).await?;

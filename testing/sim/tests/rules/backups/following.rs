@@ -1,10 +1,13 @@
 //! A backup that follows, and the moments to which it can be restored.
 
 use std::convert::Infallible;
+use std::io;
 use std::rc::Rc;
 
-use backup::{Error, InMemory, Progress, read_manifest};
-use base::{Timestamp, probe};
+use async_trait::async_trait;
+use backup::{Error, InMemory, Job, Progress, Repository, read_manifest};
+use base::{Host, Timestamp, probe};
+use bytes::Bytes;
 use sim::{Client, Cluster, Layout, Operator};
 use simhost::Sim;
 
@@ -249,5 +252,38 @@ fn a_follower_says_when_it_gets_no_further_and_goes_on_when_it_can() {
             operator.progress.take(),
             Some(Progress::Following(_))
         ));
+    });
+}
+
+struct SlowToRead<'a>(&'a dyn Repository, Host);
+
+#[async_trait(?Send)]
+impl Repository for SlowToRead<'_> {
+    async fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
+        self.1.sleep(3 * SECOND).await;
+        self.0.get(name).await
+    }
+
+    async fn put(&self, name: &str, contents: Bytes) -> io::Result<()> {
+        self.0.put(name, contents).await
+    }
+
+    async fn replace(&self, name: &str, old: Option<Bytes>, new: Bytes) -> io::Result<bool> {
+        self.0.replace(name, old, new).await
+    }
+}
+
+#[test]
+fn a_second_follower_that_reads_slowly_does_not_think_that_the_cluster_went_back() {
+    with_cluster(async |sim, cluster, first| {
+        let (repository, second) = (Rc::default(), Operator::new(sim, "second", cluster));
+        let ending = follow(sim, &first, &repository).await;
+        let machine = second.machine.clone();
+        let later_ending = second.run(&repository, async move |job| {
+            let repository = &SlowToRead(job.repository, machine.host());
+            Job { repository, ..job }.follow().await
+        });
+        let Err(error) = futures_lite::future::or(ending, later_ending).await;
+        assert!(matches!(error, Error::Superseded), "{error}");
     });
 }

@@ -149,6 +149,26 @@ fn a_lock_and_a_read_in_one_statement_count_in_either_order() {
 }
 
 #[test]
+fn no_error_comes_of_a_read_that_is_older_than_its_statements_lock() {
+    let query = format!(
+        "WITH s AS MATERIALIZED ({SUM}) SELECT 100 / (sum + length(pg_advisory_xact_lock(sum / sum)::text) - 100) AS it FROM s"
+    );
+    for sql in [
+        query.clone(),
+        format!("DECLARE c CURSOR FOR {query}; FETCH c"),
+        format!("CREATE TABLE kept AS {query}; TABLE kept"),
+    ] {
+        tell_unnamed(async |pair| {
+            pair.second(BEGIN).await;
+            pair.first(&format!("BEGIN; {ADVISE}")).await;
+            let deposit = "INSERT INTO entries VALUES (1, 1, 100); COMMIT";
+            let answer = pair.waiting(&sql, deposit).await;
+            assert!(["1", "40001"].contains(&&*answer), "{sql}: {answer}");
+        });
+    }
+}
+
+#[test]
 fn a_lock_that_a_function_takes_counts_for_its_callers_later_reads() {
     let statements = [
         format!("SELECT ({SUM}) FROM lock_it()"),

@@ -221,15 +221,18 @@ impl Executor {
         if sink.audience() == Audience::ClientOfUtility {
             cx.start_storing();
         }
-        let mut sent = 0;
-        while sent < wanted
-            && let Some(taken) = rows.take(&cx, wanted - sent).await?
-        {
-            sent += taken.len() as u64;
-            cx.give(sink, taken).await?;
-        }
-        view.take_if(|_| sent < wanted);
-        cx.check_reads_after_locks(Ok(())).await?;
+        let sending = async {
+            let mut sent = 0;
+            while sent < wanted
+                && let Some(taken) = rows.take(&cx, wanted - sent).await?
+            {
+                sent += taken.len() as u64;
+                cx.give(sink, taken).await?;
+            }
+            view.take_if(|_| sent < wanted);
+            Ok(sent)
+        };
+        let sent = cx.check_reads_after_locks(sending.await).await?;
         cx.hold(&mut rows.share, rows.ahead_bytes + rows.streams_bytes.get())?;
         run.send_notices(sink);
         cx.give_stored(sink).await?;

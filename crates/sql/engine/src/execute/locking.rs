@@ -65,14 +65,14 @@ impl Context<'_> {
         &self,
         mut outcome: Result<T, Failure>,
     ) -> Result<T, Failure> {
-        if outcome.is_ok()
+        if tells_of_reads(&outcome)
             && (!self.run.plan_context.partitioned.is_empty() || self.lends_locking_reads())
             && let Err(failure) = Box::pin(self.check_partitions()).await
         {
             outcome = Err(failure);
         }
         if self.run.plan_context.reads_definitions
-            && (outcome.as_ref().err()).is_none_or(Failure::is_of_data)
+            && tells_of_reads(&outcome)
             && let Err(failure) = Box::pin(self.check_definitions()).await
         {
             outcome = Err(failure);
@@ -139,7 +139,7 @@ impl Context<'_> {
         locking: &Locking,
         mut outcome: Result<T, Failure>,
     ) -> Result<T, Failure> {
-        if outcome.is_ok()
+        if tells_of_reads(&outcome)
             && locking.has_own_lock.get()
             && let Err(error) = locking.reads.check(&self.run.reader).await
         {
@@ -152,4 +152,9 @@ impl Context<'_> {
         }
         outcome
     }
+}
+
+/// An error may come of what was read, as an answer does.
+fn tells_of_reads<T>(outcome: &Result<T, Failure>) -> bool {
+    outcome.as_ref().err().is_none_or(Failure::is_of_data)
 }

@@ -86,13 +86,16 @@ impl Executor {
             .map(|it| it.default());
         let values: Vec<_> = given.chain(hidden).collect();
         let (mut stream, mut count) = (Stream::open(root, &run.parameters), 0);
-        while let Some(rows) = stream.next(&cx).await? {
-            count += rows.len() as u64;
-            let rows = cx.evaluate(&values, &rows, &[]).await?;
-            cx.log_first_rows(table, &rows).await?;
-            cx.store_rows(table, rows).await?;
-        }
-        cx.check_reads_after_locks(Ok(count)).await
+        let storing = async {
+            while let Some(rows) = stream.next(&cx).await? {
+                count += rows.len() as u64;
+                let rows = cx.evaluate(&values, &rows, &[]).await?;
+                cx.log_first_rows(table, &rows).await?;
+                cx.store_rows(table, rows).await?;
+            }
+            Ok(count)
+        };
+        cx.check_reads_after_locks(storing.await).await
     }
 }
 

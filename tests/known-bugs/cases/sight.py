@@ -6,32 +6,68 @@ from rig import case, expect
 QUERIES = [
     "SELECT is_there('made')",
     "SELECT enum_range(NULL::mood)::text",
+    "SELECT is_a_mood('b')",
+    "SELECT ('b' || left(random()::text, 0))::mood::text",
     "SELECT count(*) FROM pg_stat_user_tables",
     "SELECT current_schema()",
+    "SELECT count(*) FROM pg_roles",
+    "SELECT count(*) FROM information_schema.enabled_roles",
+    "SELECT count(*) FROM pg_get_publication_tables('news')",
+    "SELECT has_table_privilege('clerk', 'rates', 'SELECT')",
+    "SELECT * FROM rates",
+    "SELECT to_jsonb(rates) FROM rates",
+    "UPDATE notes SET note = current_schema() RETURNING note",
+    "EXECUTE echo(to_regclass('made')::text)",
 ]
+
+
+def stale_lookups(db, first, *, may_conflict):
+    """The queries that miss what the last holder of a lock has defined, in a transaction that began with `first`."""
+    b, sessions, stale = db.session(1), [db.session() for _ in QUERIES], []
+    b("CREATE TABLE versions (id int PRIMARY KEY)", "CREATE TYPE mood AS ENUM ('a')", "CREATE ROLE clerk")
+    b("CREATE TABLE rates AS SELECT 1 AS rate", "CREATE TABLE notes AS SELECT 'none' AS note")
+    for name, ty, error in (("is_there", "regclass", "undefined_table"), ("is_a_mood", "mood", "invalid_text_representation")):
+        b(f"""CREATE FUNCTION {name}(n text) RETURNS bool LANGUAGE plpgsql AS
+          'DECLARE r {ty}; BEGIN r := n; RETURN true; EXCEPTION WHEN {error} THEN RETURN false; END'""")
+    for a in sessions:
+        a("SET search_path = app, public", "PREPARE echo(text) AS SELECT $1", "BEGIN", first)
+    b(
+        "SELECT pg_advisory_xact_lock(1); CREATE TABLE made (id int); ALTER TYPE mood ADD VALUE 'b'; CREATE SCHEMA app; CREATE ROLE hired;"
+        "CREATE PUBLICATION news FOR TABLE made; ALTER TABLE rates ADD fee int DEFAULT 2; GRANT SELECT ON rates TO clerk; INSERT INTO versions VALUES (1)"
+    )
+    for a, query in zip(sessions, QUERIES, strict=True):
+        try:
+            then = a("SELECT pg_advisory_xact_lock(1)", query)
+        except psycopg.Error as error:
+            then = error.sqlstate
+        if then != a("ROLLBACK", query) and not (may_conflict and then == "40001"):
+            stale.append((query, then))
+    return stale
 
 
 @case("wrong")
 def no_read_of_definitions_is_older_than_a_lock(db):
-    """Only the lookups that crates/sql/engine/src/execute/catalog_reads.rs notes are checked."""
-    b, sessions, stale = db.session(), [db.session() for _ in QUERIES], []
-    b("CREATE TABLE versions (id int PRIMARY KEY)", "CREATE TYPE mood AS ENUM ('a')")
-    b("""CREATE FUNCTION is_there(n text) RETURNS bool LANGUAGE plpgsql AS
-      'DECLARE r regclass; BEGIN r := n; RETURN true; EXCEPTION WHEN undefined_table THEN RETURN false; END'""")
-    for a in sessions:
-        a("SET search_path = app, public", "BEGIN", "TABLE versions")
-    b(
-        "SELECT pg_advisory_xact_lock(1); CREATE TABLE made (id int); ALTER TYPE mood ADD VALUE 'b'; "
-        "CREATE SCHEMA app; INSERT INTO versions VALUES (1)"
-    )
-    for a, query in zip(sessions, QUERIES, strict=True):
-        try:
-            if (then := a("SELECT pg_advisory_xact_lock(1)", query)) != a("COMMIT", query):
-                stale.append((query, then))
-        except psycopg.Error as error:
-            expect(error.sqlstate == "40001", error)
-            a("ROLLBACK")
+    """The snapshot cannot move, so each may be told to retry."""
+    stale = stale_lookups(db, "TABLE versions", may_conflict=True)
     expect(not stale, stale)
+
+
+@case("wrong")
+def a_read_of_definitions_after_a_lock_moves_a_snapshot_that_can(db):
+    stale = stale_lookups(db, "SELECT 1", may_conflict=False)
+    expect(not stale, stale)
+
+
+@case("wrong")
+def no_lookup_after_a_lock_minds_an_unrelated_definition(db):
+    a, b = db.session(), db.session(1)
+    b("CREATE TABLE versions (id int)", "CREATE TYPE mood AS ENUM ('a')", "CREATE TABLE rates AS SELECT 1 AS rate")
+    b("CREATE FUNCTION home() RETURNS text STABLE LANGUAGE plpgsql AS 'BEGIN RETURN current_schema(); END'")
+    for number, first in enumerate(("SELECT 1", "TABLE versions")):
+        a("BEGIN", first)
+        b(f"SELECT pg_advisory_xact_lock(1); CREATE TABLE made{number} (); CREATE ROLE hired{number}; INSERT INTO versions VALUES (1)")
+        a("SELECT pg_advisory_xact_lock(1)", "SELECT home()", "SELECT relname FROM pg_stat_user_tables WHERE relname = 'rates'")
+        a("SELECT *, current_user, enum_range(NULL::mood), 'rates'::text::regclass, has_table_privilege('rates', 'SELECT') FROM rates", "COMMIT")
 
 
 @case("wrong", coordinators=1)

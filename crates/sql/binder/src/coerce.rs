@@ -192,6 +192,7 @@ impl Scope<'_> {
         }
         operands.extend_from_slice(&signature.extra);
         if signature.function.needs_labels() {
+            self.resolver.note_listing_of_labels();
             operands.push(Expr::Constant(self.labels(signature.returns)?.1));
         }
         Ok(operands)

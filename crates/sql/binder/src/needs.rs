@@ -81,6 +81,7 @@ impl Scope<'_> {
         }
         Needs {
             resolved: self.resolver.record(),
+            labels: self.resolver.label_use(),
             ..std::mem::take(&mut self.needs)
         }
     }

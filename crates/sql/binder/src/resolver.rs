@@ -11,8 +11,8 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use catalog::{
-    Actor, Catalog, Column, Depth, FullType, Meaning, Namespace, Oid, Relation, Role, Routine,
-    SearchPath, UserType, View,
+    Actor, Catalog, Column, Depth, FullType, LabelUse, Meaning, Namespace, Oid, Relation, Role,
+    Routine, SearchPath, UserType, View,
 };
 use pg_catalog::Mirror;
 use types::time::{Style, Timestamp};
@@ -23,6 +23,7 @@ use crate::Bound;
 pub struct Resolver {
     names: Namespace,
     found: RefCell<BTreeMap<Oid, Depth>>,
+    labels: RefCell<LabelUse>,
 }
 
 /// What [`Resolver::enter_view`] has set aside.
@@ -33,6 +34,7 @@ impl Resolver {
         Self {
             names: names.clone(),
             found: RefCell::default(),
+            labels: RefCell::default(),
         }
     }
 
@@ -43,6 +45,19 @@ impl Resolver {
             Some((oid, Rc::new(catalog.meaning_of(oid, depth, path)?)))
         };
         self.found.borrow().iter().filter_map(meaning).collect()
+    }
+
+    pub fn label_use(&self) -> LabelUse {
+        self.labels.borrow().clone()
+    }
+
+    /// Records that the plan holds all the labels of `enumeration`.
+    pub fn note_labels(&self, enumeration: Oid) {
+        self.labels.borrow_mut().enums.push(enumeration);
+    }
+
+    pub fn note_listing_of_labels(&self) {
+        self.labels.borrow_mut().are_listed = true;
     }
 
     fn note(&self, oid: Oid, depth: Depth) {

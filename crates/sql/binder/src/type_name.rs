@@ -122,6 +122,7 @@ impl Scope<'_> {
             return Ok((found.clone(), labels.clone()));
         }
         let labels = Value::from(labels_of(found)?);
+        self.resolver.note_labels(found.oid);
         (self.enum_labels.borrow_mut()).insert(found.oid, labels.clone());
         Ok((found.clone(), labels))
     }

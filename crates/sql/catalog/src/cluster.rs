@@ -41,7 +41,7 @@ pub struct Setting {
     pub value: String,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Cluster {
     pub(crate) databases: OrdMap<Oid, Rc<Database>>,
     pub(crate) roles: OrdMap<Oid, Rc<Role>>,

@@ -60,7 +60,7 @@ pub use meaning::{Depth, Meaning};
 pub use namespace::{Namespace, SearchPath};
 pub use object::{Object, Oid, Schema};
 pub use partition::{Bound as PartitionBound, Partition, Partitioning, RangeEnd, Strategy};
-pub use permit::{Actor, Need, Needs, Permit, Terms, Use};
+pub use permit::{Actor, LabelUse, Need, Needs, Permit, Terms, Use};
 pub use protection::Protection;
 pub use publication::{Publication, PublishedSchema, PublishedTable, Publishes, ReplicaIdentity};
 pub use rights::{Extent, Rights, denied, denied_for};

@@ -60,6 +60,11 @@ impl Meaning {
 }
 
 impl Catalog {
+    /// Whether the two have the same definitions, the cluster's roles and databases among them.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.objects().eq(other.objects()) && self.cluster() == other.cluster()
+    }
+
     pub fn meaning_of(&self, oid: Oid, depth: Depth, path: &SearchPath) -> Option<Meaning> {
         let object = self.object(oid)?;
         Some(Meaning {

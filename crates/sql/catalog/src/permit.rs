@@ -122,6 +122,25 @@ pub struct Needs {
     pub views: Vec<Rc<View>>,
     /// Every object that the binder found for it, with what that then meant.
     pub resolved: BTreeMap<Oid, Rc<Meaning>>,
+    /// Whether it has a `*` or a whole row, and so would show a column that is added.
+    pub lists_columns: bool,
+    pub labels: LabelUse,
+}
+
+/// What a statement would do differently if an enum gained a label.
+#[derive(Clone, Debug, Default)]
+pub struct LabelUse {
+    /// The enums whose labels its plan holds, if only to convert text.
+    pub enums: Vec<Oid>,
+    /// Whether it calls `enum_range` or its like.
+    pub are_listed: bool,
+}
+
+impl LabelUse {
+    /// Whether `error` may be for want of a label.
+    pub fn may_explain(&self, error: &SqlError) -> bool {
+        !self.enums.is_empty() && error.state == types::SqlState::INVALID_TEXT_REPRESENTATION
+    }
 }
 
 impl Needs {

@@ -183,8 +183,17 @@ impl Relation {
         (!self.is_view() || self.schema.name == "information_schema").then_some("C")
     }
 
+    /// Whether its rows rest on the definitions of the statement's snapshot.
     pub fn lists_definitions(self) -> bool {
-        matches!(self.source(), Source::Catalog(_) | Source::Sequences(_))
+        use crate::Need::{Counts, HotKeys, Locks, Profiles, Sessions, Statements};
+        match self.source() {
+            Source::Catalog(_) | Source::Rights(_) | Source::Sequences(_) => true,
+            Source::Statistics(Counts | Profiles, _) => true,
+            Source::Statistics(Sessions | Statements | Locks | HotKeys, _) => false,
+            Source::Settings(_) | Source::Cursors(_) | Source::Cluster(_) | Source::Slots(_) => {
+                false
+            }
+        }
     }
 
     pub fn source(self) -> Source {

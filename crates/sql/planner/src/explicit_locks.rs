@@ -14,12 +14,13 @@ pub fn are_taken(work: &mut Work, nested: &mut Nested) -> bool {
 
 /// Whether it reads the system catalogs, or a function that stands for a look into them.
 pub fn reads_definitions(work: &mut Work, nested: &mut Nested) -> bool {
-    use Inquiry::{CurrentSchema, CurrentSchemas, Privilege, TypeOf};
+    // Audit triggers call these for each row, and a rename is too rare to take a timestamp ahead for.
+    // Like any lookup, they are checked at the statement's end.
     let inquires = |it| match it {
-        Operation::Service(Service::Catalog(
-            CurrentSchema | CurrentSchemas | Privilege(_) | TypeOf,
-        )) => false,
-        _ => matches!(it, Operation::Service(Service::Catalog(_))),
+        Operation::Service(
+            Service::User | Service::SessionUser | Service::Catalog(Inquiry::TypeOf),
+        ) => false,
+        _ => matches!(it, Operation::Service(it) if it.reads_definitions()),
     };
     work.has_any(
         nested,

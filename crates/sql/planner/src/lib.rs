@@ -110,8 +110,8 @@ fn plan_with(
     let uses = Uses::of(&mut statement.work, &mut statement.nested);
     let takes_explicit_locks =
         explicit_locks::are_taken(&mut statement.work, &mut statement.nested);
-    let reads_definitions =
-        explicit_locks::reads_definitions(&mut statement.work, &mut statement.nested);
+    let reads_definitions = statement.permit.needs().labels.are_listed
+        || explicit_locks::reads_definitions(&mut statement.work, &mut statement.nested);
     let reentry = Reentry::of_queries(&mut statement.work, &mut statement.nested, catalog);
     let slots = statement.description.parameters.len()..statement.slots;
     let (picks, lone_call) = match &statement.work {
@@ -140,6 +140,7 @@ fn plan_with(
     let mut plan_context = planner.finish()?;
     plan_context.takes_explicit_locks = takes_explicit_locks;
     plan_context.reads_definitions = reads_definitions;
+    plan_context.labels = statement.permit.needs().labels.clone();
     interplay::survey(&root, &mut plan_context);
     plan_context.basis = Basis::of(&root, &plan_context);
     let written = written_by(&root, &plan_context);

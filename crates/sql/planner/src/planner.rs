@@ -50,6 +50,7 @@ pub struct PlanContext {
     pub takes_explicit_locks: bool,
     /// Whether it reads the system catalogs, and so may tell of any definition.
     pub reads_definitions: bool,
+    pub labels: catalog::LabelUse,
 }
 
 /// As [in the algebra](algebra::Subquery).
@@ -362,6 +363,7 @@ impl PlanContext {
             reentry: crate::Reentry::default(),
             takes_explicit_locks: false,
             reads_definitions: false,
+            labels: catalog::LabelUse::default(),
         }
     }
 

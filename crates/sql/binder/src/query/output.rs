@@ -51,6 +51,7 @@ impl Scope<'_> {
     pub(super) fn unsettled_outputs(&mut self, list: &[Output]) -> Bound<Outputs> {
         let mut outputs = Outputs::default();
         for output in list {
+            self.needs.lists_columns |= !matches!(output, Output::Expression { .. });
             let found = match output {
                 Output::Star(table, location) => {
                     self.note_star(table.as_ref(), *location);

@@ -166,6 +166,7 @@ impl Scope<'_> {
             let error = SqlError::unsupported(format!("a table's whole row in {place}"));
             return Err(error.with_hint("Name its columns."));
         }
+        self.needs.lists_columns = true;
         // It may have no column by which to tell whose aggregate reads it.
         self.levels[depth].references += 1;
         let mut row = self.at_level(depth, |scope| {

@@ -27,9 +27,11 @@ impl SessionState {
 
 impl Catalogs {
     /// `plan` is `None` for a statement that could not be bound, which any definition might put right.
+    /// `may_replan` is false in a routine that must keep to its caller's catalog.
     pub(crate) async fn hold_to_fence(
         &self,
         plan: Option<&Plan>,
+        may_replan: bool,
         session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<Admission, Failure> {
@@ -41,22 +43,30 @@ impl Catalogs {
             self.committed(database, txn).await?,
             self.committed(database, &later).await?,
         );
-        let is_all_alike = || then.objects().eq(now.objects());
+        let is_all_alike = || then.is_like(&now);
         let verdict = match plan {
             Some(_) if !(session_state.draft.borrow()).is_behind(later.catalog_epoch(), txn) => {
                 Ok(())
             }
             Some(plan) => {
                 let now = session_state.draft.borrow().over(&now);
-                let mut resolved = plan.permit.needs().resolved.iter();
-                resolved.try_for_each(|(oid, it)| check_meaning(*oid, Some(it), &now))
+                let needs = plan.permit.needs();
+                needs.resolved.iter().try_for_each(|(oid, it)| {
+                    match needs.lists_columns && !now.keeps_shape(it, *oid) {
+                        true => Err(Failure::redefined_as(it.kind, &it.name)),
+                        false => check_meaning(*oid, Some(it), &now),
+                    }
+                })
             }
             None if is_all_alike() => Ok(()),
             None => Err(Failure::concurrent_definition(None)),
         };
         // A reader of the system catalogs moves if it can. Otherwise its lookups are checked at its end.
-        let had_better_move =
-            || plan.is_some_and(|it| it.plan_context.reads_definitions) && !is_all_alike();
+        let had_better_move = || {
+            may_replan
+                && plan.is_some_and(|it| it.plan_context.reads_definitions)
+                && !is_all_alike()
+        };
         if verdict.is_ok() && !had_better_move() {
             return Ok(Admission::Granted);
         }
@@ -77,7 +87,7 @@ impl Catalogs {
         if failure.cause != crate::Cause::Refused || !txn.is_behind_a_fence() {
             return Err(failure);
         }
-        match self.hold_to_fence(None, session_state, txn).await? {
+        match self.hold_to_fence(None, true, session_state, txn).await? {
             Admission::Granted => Err(failure),
             Admission::PlanAgain => Ok(()),
         }

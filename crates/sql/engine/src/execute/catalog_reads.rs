@@ -2,14 +2,18 @@
 //!
 //! As with tables, only what it has read counts. So it notes each lookup, and if definitions have changed
 //! by its fence, it makes each again in the catalog of that moment.
+//!
+//! Every call of a service and every read of a system relation comes here, whatever its plan foresaw.
+//! Each kind must say whether it rests on definitions: see [`Service::reads_definitions`] and
+//! [`pg_catalog::Relation::lists_definitions`]. One that cannot be made again minds every definition.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use catalog::Catalog;
-use pg_catalog::{Rows, Source};
+use pg_catalog::{Mirror, Need, Observed, Rows, Source};
 use planner::System;
-use types::{Service, Value, row};
+use types::{Inquiry, Service, SqlError, Value, row};
 
 use super::{Context, Row, Services};
 use crate::Failure;
@@ -30,8 +34,12 @@ pub struct CatalogReads {
 }
 
 impl CatalogReads {
+    pub fn is_empty(&self) -> bool {
+        self.bytes.get() == 0
+    }
+
     pub fn note_call(&self, service: Service, operands: &[Value]) {
-        if matches!(service, Service::Catalog(_) | Service::Reference(_)) {
+        if service.reads_definitions() {
             self.note(|| Lookup::Call(service, operands.to_vec()));
         }
     }
@@ -61,46 +69,84 @@ pub(super) fn rows_with_key<'r>(rows: &'r Rows, system: &System, key: &[Value]) 
 impl Context<'_> {
     /// Fails unless its lookups so far would have had the same answers in `now`.
     pub(super) fn check_catalog_reads(&self, now: &Rc<Catalog>) -> Result<(), Failure> {
-        let (reads, then) = (&self.run.kept.catalog_reads, &self.run.catalog);
+        let (reads, then) = (&self.run.kept.catalog_reads, self.services());
         if reads.bytes.get() > MAX_BYTES {
             return Err(Failure::concurrent_definition(None));
         }
-        let mirror = |catalog| {
-            Services {
-                catalog,
-                ..self.services()
-            }
-            .mirror()
+        let now = Services {
+            catalog: now,
+            ..then
         };
-        let listed = self.session_state.draft.borrow().listed(then)?;
-        let (listed, then, now) = (mirror(&listed), mirror(then), mirror(now));
-        let holds = |lookup: &Lookup| match lookup {
-            Lookup::Call(service, operands) => {
-                let [then, now] = [&then, &now].map(|it| match *service {
-                    Service::Reference(ty) => {
-                        it.reference(ty, operands.first().unwrap_or(&Value::Null))
-                    }
-                    Service::Catalog(inquiry) => it.answer(inquiry, operands),
-                    _ => unreachable!("{service:?} looks up no definition"),
-                });
-                self.breathe(1);
-                then.map_err(|it| it.state) == now.map_err(|it| it.state)
+        for lookup in reads.lookups.take() {
+            self.breathe(1);
+            let holds = match &lookup {
+                Lookup::Call(service, operands) => {
+                    is_answered_alike(*service, operands, [then, now])
+                }
+                Lookup::Rows(system, key) => self.has_same_rows(system, key, now)?,
+            };
+            if !holds {
+                return Err(Failure::concurrent_definition(None));
             }
-            Lookup::Rows(system, key) => {
-                let Source::Catalog(compute) = system.relation.source() else {
-                    return false;
-                };
-                let rows = [&listed, &now].map(|it| it.rows(system.relation, compute));
-                let [then, now] = rows.each_ref().map(|it| rows_with_key(it, system, key));
-                self.breathe(1 + then.len());
-                let are_alike =
-                    |(a, b): (&&Row, &&Row)| system.columns.iter().all(|&it| a[it] == b[it]);
-                then.len() == now.len() && then.iter().zip(&now).all(are_alike)
-            }
-        };
-        match reads.lookups.take().iter().all(holds) {
-            true => Ok(()),
-            false => Err(Failure::concurrent_definition(None)),
         }
+        Ok(())
     }
+
+    /// Fails if an enum whose labels are in its plan has others in `now`.
+    pub(super) fn check_labels(&self, now: &Catalog) -> Result<(), Failure> {
+        for &oid in &self.run.plan_context.labels.enums {
+            let [was, is] = [&self.run.catalog, now].map(|it| Some(&it.user_type(oid)?.labels));
+            if was != is {
+                return Err(Failure::redefined(self.run.catalog.object(oid).as_ref()));
+            }
+        }
+        Ok(())
+    }
+
+    fn has_same_rows(
+        &self,
+        system: &System,
+        key: &[Value],
+        now: Services<'_>,
+    ) -> Result<bool, Failure> {
+        let (relation, then) = (system.relation, self.services());
+        let rows = match relation.source() {
+            Source::Catalog(compute) => {
+                let catalog = &self.session_state.draft.borrow().listed(then.catalog)?;
+                [Services { catalog, ..then }, now].map(|it| it.mirror().rows(relation, compute))
+            }
+            Source::Rights(compute) => [
+                then.memberships(relation, compute),
+                now.mirror().rows(relation, compute),
+            ],
+            // The counts are of the present already, so both sides go without them.
+            Source::Statistics(Need::Counts, compute) => [then, now]
+                .map(|it| Rc::new(compute(&Observed::new(it.mirror(), it.catalog.clone())).into())),
+            _ => return Ok(false),
+        };
+        let [then, now] = rows.each_ref().map(|it| rows_with_key(it, system, key));
+        self.breathe(then.len());
+        let are_alike = |(a, b): (&&Row, &&Row)| system.columns.iter().all(|&it| a[it] == b[it]);
+        Ok(then.len() == now.len() && then.iter().zip(&now).all(are_alike))
+    }
+}
+
+fn is_answered_alike(service: Service, operands: &[Value], both: [Services<'_>; 2]) -> bool {
+    let ask = |it: &dyn Fn(&Mirror) -> Result<Value, SqlError>| both.map(|side| it(&side.mirror()));
+    let [then, now] = match service {
+        Service::Reference(ty) => {
+            ask(&|it| it.reference(ty, operands.first().unwrap_or(&Value::Null)))
+        }
+        Service::Catalog(inquiry @ Inquiry::Privilege(_)) => {
+            let [then, now] = both;
+            [
+                then.has_right(inquiry, operands),
+                now.mirror().answer(inquiry, operands),
+            ]
+        }
+        Service::Catalog(inquiry) => ask(&|it| it.answer(inquiry, operands)),
+        Service::User | Service::SessionUser => both.map(|it| Ok(it.user_name(service))),
+        _ => return false,
+    };
+    then.map_err(|it| it.state) == now.map_err(|it| it.state)
 }

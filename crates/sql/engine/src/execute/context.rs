@@ -182,8 +182,7 @@ impl<'a> Context<'a> {
             catalog: &self.run.catalog,
             definer: self.run.definer,
             reader: Some(&self.run.reader),
-            catalog_reads: (self.run.plan_context.reads_definitions)
-                .then_some(&self.run.kept.catalog_reads),
+            catalog_reads: Some(&self.run.kept.catalog_reads),
         }
     }
 

@@ -71,12 +71,7 @@ impl Context<'_> {
         {
             outcome = Err(failure);
         }
-        if self.run.plan_context.reads_definitions
-            && tells_of_reads(&outcome)
-            && let Err(failure) = Box::pin(self.check_definitions()).await
-        {
-            outcome = Err(failure);
-        }
+        let outcome = self.check_definitions_after_locks(outcome).await;
         match &self.run.locking {
             Some(locking) => Box::pin(self.conclude_locking(locking, outcome)).await,
             None => outcome,
@@ -117,8 +112,21 @@ impl Context<'_> {
         Ok(())
     }
 
-    /// What it has read of the system catalogs must hold after its transaction's last lock.
-    async fn check_definitions(&self) -> Result<(), Failure> {
+    /// The outcome, unless something that it has learned of definitions is older than a lock.
+    pub(super) async fn check_definitions_after_locks<T>(
+        &self,
+        outcome: Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let (labels, failure) = (&self.run.plan_context.labels, outcome.as_ref().err());
+        let minds_labels =
+            labels.are_listed || failure.is_some_and(|it| labels.may_explain(&it.error));
+        if (minds_labels || !self.run.kept.catalog_reads.is_empty()) && tells_of_reads(&outcome) {
+            Box::pin(self.check_definitions(minds_labels)).await?;
+        }
+        outcome
+    }
+
+    async fn check_definitions(&self, minds_labels: bool) -> Result<(), Failure> {
         let reader = self.fenced(&self.run.reader, Purpose::Read);
         let Some(later) = reader.in_later_epoch_of_fence().await? else {
             return Ok(());
@@ -128,7 +136,10 @@ impl Context<'_> {
         let draft = self.session_state.draft.borrow().clone();
         let (listed, now) = (draft.listed(&self.run.catalog), draft.over(&now));
         let then = listed.as_ref().unwrap_or(&self.run.catalog);
-        match then.objects().eq(now.objects()) {
+        if minds_labels {
+            self.check_labels(&now)?;
+        }
+        match then.is_like(&now) {
             true => Ok(()),
             false => self.check_catalog_reads(&now),
         }

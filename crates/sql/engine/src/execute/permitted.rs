@@ -76,9 +76,20 @@ impl Executor {
         session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<Option<Permitted>, Failure> {
+        self.admit_in_routine(plan, true, session_state, txn).await
+    }
+
+    /// The same. `may_replan` is false if the routine must keep to its caller's catalog.
+    pub(super) async fn admit_in_routine(
+        &self,
+        plan: Rc<Plan>,
+        may_replan: bool,
+        session_state: &SessionState,
+        txn: &mut Transaction,
+    ) -> Result<Option<Permitted>, Failure> {
         let (catalogs, draft) = (&self.catalogs, &session_state.draft);
         if session_state.must_hold_to_fence(&plan, txn)
-            && Box::pin(catalogs.hold_to_fence(Some(&plan), session_state, txn)).await?
+            && Box::pin(catalogs.hold_to_fence(Some(&plan), may_replan, session_state, txn)).await?
                 == Admission::PlanAgain
         {
             return Ok(None);

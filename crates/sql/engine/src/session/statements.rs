@@ -211,9 +211,30 @@ impl Session {
     ) -> Result<(Rc<Described>, Arc<[Value]>), Failure> {
         let statement = self.statement(&execute.name)?.clone();
         self.note_statement_time();
-        let names = self.names().await?;
+        let mut names = self.names().await?;
+        let mut arguments = binder::arguments(execute, &statement.description, &names);
+        let is_lookup = |it| match it {
+            Operation::Service(service) => service.reads_definitions(),
+            _ => matches!(it, Operation::Function(function, _) if function.needs_labels()),
+        };
+        if let Some(txn) =
+            (self.transaction.as_mut()).filter(|it| it.has_fences() && !it.is_speculative())
+            && !(arguments.as_ref()).is_ok_and(|all| all.iter().all(|it| !it.contains(&is_lookup)))
+        {
+            // Arguments are part of no running statement that would note their lookups.
+            let (executor, session_state) = (self.engine.executor(), &self.session_state);
+            session_state.advance_snapshot(executor, txn).await?;
+            Box::pin(
+                executor
+                    .catalogs
+                    .hold_to_fence(None, true, session_state, txn),
+            )
+            .await?;
+            names = self.names().await?;
+            arguments = binder::arguments(execute, &statement.description, &names);
+        }
         self.session_state.clearance.get_mut().forget_judge();
-        let arguments = binder::arguments(execute, &statement.description, &names)?;
+        let arguments = arguments?;
         let is_clock = |it| {
             matches!(
                 it,

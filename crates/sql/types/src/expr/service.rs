@@ -123,6 +123,33 @@ pub enum Volatility {
 }
 
 impl Service {
+    /// Whether its answer rests on the definitions of the statement's snapshot.
+    pub fn reads_definitions(self) -> bool {
+        use Statistic::{DatabaseSize, IndexesSize, RelationSize, TotalSize};
+        match self {
+            Self::Reference(_) | Self::Catalog(_) | Self::CheckIndex => true,
+            Self::User | Self::SessionUser => true,
+            Self::Statistics(RelationSize | IndexesSize | TotalSize | DatabaseSize) => true,
+            Self::Replication(Replication::PublishedTables) => true,
+
+            // A sequence is outside any snapshot, and so is its definition.
+            Self::NextValue | Self::CurrentValue | Self::LastValue => false,
+            Self::SetValue | Self::SequenceRow => false,
+            // Each of a routine's statements answers for itself.
+            Self::Routine(_) => false,
+
+            Self::TimeZone | Self::Now | Self::StatementTime | Self::ClockTime => false,
+            Self::Database | Self::OracleTime | Self::LastCommit => false,
+            Self::Snapshot | Self::SnapshotName | Self::TransactionId => false,
+            Self::ConnectionId | Self::ClientAddress | Self::ClientPort => false,
+            Self::Variable | Self::ChangingVariable | Self::SetVariable => false,
+            Self::Advisory(_) | Self::UnlockAll | Self::Sleep => false,
+            Self::RowKey | Self::Random | Self::RandomUuid | Self::RandomBytes => false,
+            Self::TransitionRows | Self::TriggerDepth => false,
+            Self::Statistics(_) | Self::Replication(_) => false,
+        }
+    }
+
     pub fn volatility(self) -> Volatility {
         match self {
             Self::TimeZone | Self::Now | Self::StatementTime => Volatility::Stable,

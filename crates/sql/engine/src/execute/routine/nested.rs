@@ -216,18 +216,20 @@ impl<'a> Nest<'a> {
             && source.needed != Needed::AtFetch
         {
             let mut row = Row::new();
-            Expr::evaluate_each(
-                outputs,
-                &Row::new(),
-                &parameters(&planned, source)?,
-                &mut row,
-            )?;
-            return Ok(Outcome {
-                description: planned.plan.description.clone(),
-                rows: Rows::just(row),
-                tag: CommandTag::Select(1),
-                unread: None,
-            });
+            let parameters = parameters(&planned, source)?;
+            match Expr::evaluate_each(outputs, &Row::new(), &parameters, &mut row) {
+                // The last holder of a lock may have added the label, which only a full run can tell.
+                Err(error) if planned.plan.plan_context.labels.may_explain(&error) => {}
+                Err(error) => return Err(error.into()),
+                Ok(()) => {
+                    return Ok(Outcome {
+                        description: planned.plan.description.clone(),
+                        rows: Rows::just(row),
+                        tag: CommandTag::Select(1),
+                        unread: None,
+                    });
+                }
+            }
         }
         let mut outcome = Box::pin(self.begin_and_run(planned, source)).await;
         if let Err(failure) = &mut outcome {
@@ -353,7 +355,7 @@ impl<'a> Nest<'a> {
         source: Source<'_>,
     ) -> Result<(Rc<Planned>, Permitted), Failure> {
         let (executor, session_state) = (self.executor, self.session_state);
-        if planned.touches_data {
+        if planned.touches_data || !planned.plan.plan_context.labels.enums.is_empty() {
             self.catch_up().await?;
             self.txn
                 .set_lock_timeout(session_state.variables.timeouts().lock);
@@ -382,7 +384,12 @@ impl<'a> Nest<'a> {
         }
         loop {
             if let Some(permitted) = executor
-                .admit(planned.plan.clone(), session_state, self.txn)
+                .admit_in_routine(
+                    planned.plan.clone(),
+                    self.sight.is_none(),
+                    session_state,
+                    self.txn,
+                )
                 .await?
             {
                 return Ok((planned, permitted));

@@ -45,7 +45,7 @@ pub struct Services<'a> {
     pub definer: Option<Oid>,
     /// The statement's, once it has begun to run.
     pub reader: Option<&'a Reader>,
-    /// The same, if it reads the system catalogs.
+    /// Where a running statement notes its lookups of definitions.
     pub catalog_reads: Option<&'a CatalogReads>,
 }
 
@@ -96,8 +96,7 @@ impl Services<'_> {
             Service::StatementTime => Value::TimestampTz(self.session_state.statement_time),
             Service::ClockTime => Value::TimestampTz(time::Timestamp::from_unix(host.wall_clock())),
 
-            Service::User => self.role_name(self.current_role()),
-            Service::SessionUser => self.role_name(self.session_state.variables.actor().session),
+            Service::User | Service::SessionUser => self.user_name(service),
             Service::Database => self.session_state.database.as_str().into(),
             Service::LastCommit => self.session_state.last_commit.get().map(bigint).into(),
 
@@ -158,7 +157,11 @@ impl Services<'_> {
     }
 
     /// An imported snapshot may be older than the role.
-    fn role_name(&self, role: Oid) -> Value {
+    pub(super) fn user_name(&self, service: Service) -> Value {
+        let role = match service {
+            Service::SessionUser => self.session_state.variables.actor().session,
+            _ => self.current_role(),
+        };
         let known = self.catalog.cluster().role(role).map(|it| it.name.clone());
         known
             .unwrap_or_else(|| self.session_state.variables.name_of(role))

@@ -96,6 +96,7 @@ impl Context<'_> {
         function: Replication,
         operands: &[Value],
     ) -> Result<Vec<Row>, Failure> {
+        (self.run.kept.catalog_reads).note_call(types::Service::Replication(function), operands);
         if self.session_state.calls.are_confined() {
             crate::execute::routine::confined::check_service(types::Service::Replication(
                 function,

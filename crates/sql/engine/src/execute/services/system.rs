@@ -37,7 +37,7 @@ impl Services<'_> {
     }
 
     /// `has_table_privilege`, `pg_has_role` and their kin.
-    pub(super) fn has_right(
+    pub(in crate::execute) fn has_right(
         &self,
         inquiry: Inquiry,
         operands: &[Value],
@@ -53,7 +53,11 @@ impl Services<'_> {
     }
 
     /// The rows of a relation that lists the current role's memberships.
-    fn memberships(&self, relation: Relation, compute: fn(&Mirror) -> Vec<Row>) -> Rc<Rows> {
+    pub(in crate::execute) fn memberships(
+        &self,
+        relation: Relation,
+        compute: fn(&Mirror) -> Vec<Row>,
+    ) -> Rc<Rows> {
         let (now, then) = self.mirrors_of_rights();
         let rows = now.rows(relation, compute);
         let Some(then) = then.map(|it| it.rows(relation, compute)) else {

@@ -119,7 +119,9 @@ impl<'a> Loader<'a> {
     /// Flushes what is left, and ends the statement.
     pub async fn finish(mut self, txn: &mut Transaction) -> Result<CommandTag, Failure> {
         self.flush(txn).await?;
-        self.shared.context(txn).finish().await?;
+        let cx = self.shared.context(txn);
+        cx.check_definitions_after_locks(Ok(())).await?;
+        cx.finish().await?;
         Ok(CommandTag::Copy(self.count - self.shared.left_out.get()))
     }
 }
@@ -132,7 +134,7 @@ impl Shared<'_> {
             catalog: &self.run.catalog,
             definer: None,
             reader: Some(&self.run.reader),
-            catalog_reads: None,
+            catalog_reads: Some(&self.run.kept.catalog_reads),
         }
     }
 

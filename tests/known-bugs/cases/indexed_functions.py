@@ -209,7 +209,28 @@ def a_strangers_schema_is_nothing_to_an_index_whose_function_computes_names(db):
 
 
 @case("wrong", coordinators=1, control=False)
+def no_index_misses_a_row_for_a_change_in_a_strangers_schema(db):
+    """Each body computes the schema's name. It may be refused an index, unless it mentions the schema too."""
+    session, rate = db.session(), "EXECUTE 'SELECT d' || 'en.rate()' INTO r"
+    session(A_STRANGERS_RATE, "CREATE TABLE bills AS SELECT 1 AS id, 1.26 AS amount", "CREATE TYPE den.old AS ENUM ()")
+    [(oid,)] = session("SELECT 'den.old'::regtype::oid")
+    for body, change in (
+        (rate, NEW_RATE.replace("rate", "den.rate")),
+        (f"{rate} /* den */", NEW_RATE.replace("rate", "den.rate")),
+        (f"r := length(({oid} + 0 * n)::int::regtype::text)", "ALTER TYPE den.old RENAME TO newer"),
+        (rate.replace("rate", "fee") + "; RETURN n * r; EXCEPTION WHEN others THEN r := 1", RATE.replace("rate", "den.fee")),
+    ):
+        session("BEGIN", f"CREATE FUNCTION bucket(n numeric) RETURNS numeric IMMUTABLE LANGUAGE plpgsql AS $$ DECLARE r int; BEGIN {body}; RETURN n * r; END $$")
+        if error := session.error(INDEX):
+            expect(error == "0A000" and "den" not in body, f"{body} got {error}")
+        else:
+            [(key,)] = session(change, "SELECT bucket(1.26)")
+            expect(session(f"SELECT id FROM bills WHERE bucket(amount) = {key}") == [(1,)], f"the index misses the row: {body}")
+        session("ROLLBACK")
+
+
+@case("promise", coordinators=1, control=False)
 def an_index_follows_a_routine_in_a_strangers_schema_whose_name_its_function_computes(db):
-    """`every_name` in crates/sql/binder/src/indexed/walk.rs leaves out another role's schema that the body never mentions."""
+    """`every_name` in crates/sql/binder/src/indexed/walk.rs leaves out another role's schema that the body never mentions, so it is refused."""
     body = "DECLARE r int; BEGIN EXECUTE 'SELECT d' || 'en.rate()' INTO r; RETURN n * r; END"
     expect_a_true_index(db, A_STRANGERS_RATE, body, NEW_RATE.replace("rate", "den.rate"))

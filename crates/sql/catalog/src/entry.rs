@@ -61,13 +61,13 @@ impl Table {
         let mut terms = Terms::new();
         if (index.predicate.as_ref()).map_or(Ok(true), |it| {
             catalog
-                .compute(it, values, index.rules())
+                .compute(it, values, Some(index))
                 .map(|it| it == true.into())
         })? {
             for (place, key) in index.keys.iter().enumerate() {
                 terms.extend(
                     key.term_class()
-                        .terms(place, &catalog.compute(&key.value, values, index.rules())?),
+                        .terms(place, &catalog.compute(&key.value, values, Some(index))?),
                 );
             }
         }
@@ -104,13 +104,13 @@ impl Table {
     ) -> Result<Option<Entry>, SqlError> {
         assert!(!index.is_inverted(), "a row has many entries there");
         if let Some(predicate) = &index.predicate
-            && catalog.compute(predicate, values, index.rules())? != true.into()
+            && catalog.compute(predicate, values, Some(index))? != true.into()
         {
             return Ok(None);
         }
         let mut fields = Vec::with_capacity(index.keys.len() + self.key.len());
         for key in &index.keys {
-            fields.push(catalog.compute(&key.value, values, index.rules())?);
+            fields.push(catalog.compute(&key.value, values, Some(index))?);
         }
         let is_unique = match index.uniqueness {
             Uniqueness::NotUnique => false,

@@ -9,7 +9,7 @@ use crate::{
     Acl, Catalog, Column, Grant, Index, Oid, Privileges, Role, Routine, Schema, Source, Table,
 };
 
-type Evaluate = dyn Fn(&Rc<Catalog>, &Expr, &[Value], Rules) -> Result<Value, SqlError>;
+type Evaluate = dyn Fn(&Rc<Catalog>, &Expr, &[Value], Option<&Index>) -> Result<Value, SqlError>;
 
 /// By which release's rules routines give their results.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -41,14 +41,15 @@ impl std::fmt::Debug for Interpreter {
 }
 
 impl Catalog {
+    /// `index` is the one that has `expr`, or `None` for a generated column.
     pub fn compute(
         self: &Rc<Self>,
         expr: &Expr,
         row: &[Value],
-        rules: Rules,
+        index: Option<&Index>,
     ) -> Result<Value, SqlError> {
         match expr.contains(&|it| it.routine().is_some()) {
-            true => self.interpreter.0(self, expr, row, rules),
+            true => self.interpreter.0(self, expr, row, index),
             false => expr.evaluate(row, &[]),
         }
     }

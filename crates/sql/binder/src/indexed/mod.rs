@@ -7,6 +7,7 @@
 //! - A definition rebuilds each index whose reach differs afterwards.
 //! - Its commit compares them again, under the lock that orders all definitions.
 //! - A query reads the index only if its own session would give the calls the same meaning (`session`).
+//! - A routine that computes its way into a stranger's schema fails: see [`Reach::leaves_out`].
 //!
 //! Rights matter only where a search path passes over a schema. A revocation must not wait for a
 //! rebuild, and a role may be changed from another database. So the index records its
@@ -34,6 +35,8 @@ pub struct Reach {
     visits: BTreeSet<Visit>,
     /// Whether a routine may catch an error, and so give a result where a name leads nowhere.
     has_handlers: bool,
+    /// Whether a routine could compute the name of something that this leaves out.
+    is_partial: bool,
 }
 
 struct Reached {
@@ -86,6 +89,11 @@ impl<'a> Reaches<'a> {
 impl Reach {
     pub fn personal_schemas(&self) -> &BTreeSet<(Oid, Oid)> {
         &self.personal_schemas
+    }
+
+    /// Whether a routine could find `oid`, though no change to that would rebuild the index.
+    pub fn leaves_out(&self, oid: Oid) -> bool {
+        self.is_partial && !self.objects.contains_key(&oid)
     }
 
     /// Whether it holds this object, or anything in this schema.

@@ -24,7 +24,11 @@ pub fn unsuited_indexes(tables: impl Iterator<Item = Oid>, names: &Namespace) ->
             let reach = reaches.of(table, index);
             let is_outmoded =
                 index.rules() == Rules::Version6 && reach.heeds_rules(&names.catalog, index);
-            if is_outmoded || !reach.is_as_recorded_in(index) || !reach.suits(names) {
+            // Its entries may rest on what a stranger's schema had or lacked, which nothing follows.
+            let may_be_stale =
+                reach.is_partial && (reach.has_handlers || index.rules() == Rules::Version6);
+            if is_outmoded || may_be_stale || !reach.is_as_recorded_in(index) || !reach.suits(names)
+            {
                 unsuited.insert(index.oid);
             }
         }

@@ -120,7 +120,11 @@ impl<'a> Walk<'a> {
     }
 
     fn follow_words(&mut self, routine: &Routine, around: &Around) {
-        let (catalog, words) = (self.catalog, words_of(routine, self.catalog));
+        let catalog = self.catalog;
+        let words = written_words(routine).unwrap_or_else(|text| {
+            self.reach.is_partial |= !catalog.schemas().all(|it| is_near(it, routine, &text));
+            every_name(routine, &text, catalog)
+        });
         self.reach.has_handlers |=
             matches!(&routine.body, Body::PlPgSql(text) if has_handler(text));
         for Word { qualifier, name } in &words {
@@ -210,10 +214,15 @@ fn has_handler(text: &str) -> bool {
 
 /// The names that `routine` may look up as it runs.
 pub(super) fn words_of(routine: &Routine, catalog: &Catalog) -> BTreeSet<Word> {
+    written_words(routine).unwrap_or_else(|text| every_name(routine, &text, catalog))
+}
+
+/// Those in its body. If it may compute others, the error is that body in lower case.
+fn written_words(routine: &Routine) -> Result<BTreeSet<Word>, String> {
     let (text, is_quoted) = match &routine.body {
         Body::PlPgSql(text) | Body::Sql(text) => (text, true),
         Body::Standard { text, .. } => (text, false),
-        Body::Aggregate(_) => return BTreeSet::new(),
+        Body::Aggregate(_) => return Ok(BTreeSet::new()),
     };
     base::effort::spend(text.len());
     let count = |words: &[Word], name: &str| {
@@ -236,17 +245,19 @@ pub(super) fn words_of(routine: &Routine, catalog: &Catalog) -> BTreeSet<Word> {
         }
         Some(words.into_iter().filter(|_| is_quoted).collect())
     });
-    words.unwrap_or_else(|| every_name(routine, &text.to_lowercase(), catalog))
+    words.ok_or_else(|| text.to_lowercase())
 }
 
 /// Any role that has a schema could otherwise hold up the index's writers, by changing what is in it.
+fn is_near(schema: &catalog::Schema, routine: &Routine, text: &str) -> bool {
+    schema.owner == routine.owner
+        || schema.owner < Oid::FIRST_FREE
+        || text.contains(&schema.name.to_lowercase())
+}
+
 fn every_name(routine: &Routine, text: &str, catalog: &Catalog) -> BTreeSet<Word> {
-    let is_near = |it: &&Rc<catalog::Schema>| {
-        it.owner == routine.owner
-            || it.owner < Oid::FIRST_FREE
-            || text.contains(&it.name.to_lowercase())
-    };
-    let near = BTreeSet::from_iter(catalog.schemas().filter(is_near).map(|it| it.oid));
+    let near = catalog.schemas().filter(|it| is_near(it, routine, text));
+    let near = BTreeSet::from_iter(near.map(|it| it.oid));
     let spellings = |object: &Object| {
         let schema =
             (object.schema().filter(|it| near.contains(it))).and_then(|it| catalog.schema(it));

@@ -197,7 +197,7 @@ impl Target {
     ) -> Result<NewRow, SqlError> {
         for (position, expr) in self.generated().iter().filter(|it| !kept.contains(&it.0)) {
             let catalog = self.catalog_for(writer, vintage);
-            values[*position] = catalog.compute(expr, &values, catalog::Rules::Present)?;
+            values[*position] = catalog.compute(expr, &values, None)?;
         }
         let catalog::AdmittedRow {
             key,

@@ -2,12 +2,13 @@
 //!
 //! A plan keeps its catalog alive, so everything is forgotten as soon as a later epoch is seen.
 
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use base::HashMap;
 use base::effort::SharedCell;
 use binder::ValueType;
-use catalog::{Body, Catalog, Oid, Routine};
+use binder::indexed::{Reach, Reaches};
+use catalog::{Body, Catalog, Index, Oid, Routine, Table};
 use coordinator::CatalogEpoch;
 use parser::ast::Statement;
 use parser::ast::plpgsql::{Heading, Program, Slot};
@@ -30,6 +31,8 @@ struct Kept {
     bodies: HashMap<Oid, (Rc<Routine>, Rc<Compiled>)>,
     body_bytes: usize,
     conversions: HashMap<(Type, Type, Option<Modifier>), Rc<Site>>,
+    /// By index, with the catalog in which each was worked out.
+    reaches: HashMap<Oid, (Weak<Catalog>, Rc<Reach>)>,
 }
 
 pub(super) struct Compiled {
@@ -146,6 +149,23 @@ impl Routines {
         kept.bodies
             .insert(routine.oid, (routine.clone(), compiled.clone()));
         Ok(compiled)
+    }
+
+    pub(super) fn reach(&self, table: &Table, index: &Index, catalog: &Rc<Catalog>) -> Rc<Reach> {
+        const MAX_REACHES: usize = 64;
+        let weak = Rc::downgrade(catalog);
+        if let Some((_, known)) =
+            (self.0.borrow().reaches.get(&index.oid)).filter(|it| it.0.ptr_eq(&weak))
+        {
+            return known.clone();
+        }
+        let reach = Reaches::new(catalog).of(table, index);
+        let reaches = &mut self.0.borrow_mut().reaches;
+        if reaches.len() >= MAX_REACHES {
+            reaches.clear();
+        }
+        reaches.insert(index.oid, (weak, reach.clone()));
+        reach
     }
 
     pub(super) fn conversion(&self, from: Type, to: &ValueType, epoch: CatalogEpoch) -> Rc<Site> {

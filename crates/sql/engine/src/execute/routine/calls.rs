@@ -31,6 +31,8 @@ pub struct Calls {
     /// See [`confined`](super::confined).
     are_confined: Cell<bool>,
     rules: Cell<Rules>,
+    /// The index whose reach they must stay within.
+    index: Cell<Option<Oid>>,
     cursors: RefCell<BTreeMap<Rc<str>, Rc<RefCell<Cursor>>>>,
     unnamed_cursors: Cell<u64>,
     pub client_cursors: ClientCursors,
@@ -138,6 +140,7 @@ impl Calls {
             is_level_lowered: _,
             are_confined: _,
             rules: _,
+            index: _,
         } = self;
         let reopen = |it: &SavedCursor| {
             it.cursor.borrow_mut().go_back_to(&it.place);
@@ -152,9 +155,14 @@ impl Calls {
         self.is_transaction_new.replace(is_new)
     }
 
-    pub(super) fn confine(&self, rules: Rules) {
+    pub(super) fn confine(&self, rules: Rules, index: Option<Oid>) {
+        self.index.set(index);
         self.are_confined.set(true);
         self.rules.set(rules);
+    }
+
+    pub(super) fn index(&self) -> Option<Oid> {
+        self.index.get()
     }
 
     pub fn rules(&self) -> Rules {

@@ -28,11 +28,13 @@ struct Confined<'a> {
     /// All that the expression calls.
     routines: &'a [&'a Rc<Routine>],
     rules: Rules,
+    index: Option<Oid>,
 }
 
 impl Executor {
     pub(crate) fn interpreter(executor: Weak<Self>) -> Interpreter {
-        Interpreter(Rc::new(move |catalog, expr, row, rules| {
+        Interpreter(Rc::new(move |catalog, expr, row, index| {
+            let rules = index.map_or(Rules::Present, catalog::Index::rules);
             let routines = catalog.routines_in(expr);
             let row = Confined {
                 executor: &executor.upgrade().expect("it is running the statement"),
@@ -41,6 +43,7 @@ impl Executor {
                 outermost: routines.first().ok_or_else(gone)?,
                 routines: &routines,
                 rules,
+                index: index.map(|it| it.oid).filter(|_| rules == Rules::Present),
             };
             expr.evaluate(&row, &[])
         }))
@@ -92,7 +95,7 @@ impl Confined<'_> {
         let path = [("search_path".to_owned(), path.join(", "))];
         let variables = Variables::log_in(owner, &path, &[], catalog)?;
         let session_state = SessionState::new(self.executor, owner.clone(), database, variables);
-        session_state.calls.confine(self.rules);
+        session_state.calls.confine(self.rules, self.index);
         Ok(session_state)
     }
 }
@@ -112,6 +115,41 @@ pub(in crate::execute) fn not_immutable() -> SqlError {
 /// from that of a plain call.
 pub(super) fn is_breach(error: &SqlError) -> bool {
     error.state == SqlState::INSUFFICIENT_PRIVILEGE || error.message == not_immutable().message
+}
+
+impl Executor {
+    /// Fails if an index's routine has `found` something whose change would not rebuild that index.
+    pub(in crate::execute) fn check_reach(
+        &self,
+        found: impl IntoIterator<Item = Oid>,
+        catalog: &Rc<Catalog>,
+        session_state: &SessionState,
+    ) -> Result<(), SqlError> {
+        let index = session_state
+            .calls
+            .index()
+            .and_then(|it| catalog.relation(it));
+        let Some(catalog::Relation::Index(table, index)) = index else {
+            return Ok(());
+        };
+        // Nobody can change what an extension's functions give.
+        for oid in found
+            .into_iter()
+            .filter(|it| catalog.extension(*it).is_none())
+        {
+            if let Some(schema) = catalog
+                .object(oid)
+                .and_then(|it| catalog.schema(it.schema()?))
+                && self.routines.reach(table, index, catalog).leaves_out(oid)
+            {
+                return Err(not_immutable().with_hint(format!(
+                    "Its body must mention the schema \"{}\", if only in a comment, for the index to follow changes there.",
+                    schema.name
+                )));
+            }
+        }
+        Ok(())
+    }
 }
 
 pub(super) fn check_plan(plan: &Plan) -> Result<(), SqlError> {

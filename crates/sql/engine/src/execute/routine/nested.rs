@@ -142,6 +142,9 @@ impl<'a> Nest<'a> {
                 source.statement,
                 &self.session_state.names_in(catalog.clone()),
             )?;
+            let found = bound.permit.needs().resolved.keys().copied();
+            self.executor
+                .check_reach(found, &catalog, self.session_state)?;
             let variables = bound
                 .variables
                 .iter()

@@ -110,7 +110,7 @@ impl Services<'_> {
             }
             Service::Catalog(inquiry) => self.mirror().answer(inquiry, operands)?,
             Service::Reference(ty) => {
-                (self.mirror()).reference(ty, operands.first().unwrap_or(&Value::Null))?
+                self.reference(ty, operands.first().unwrap_or(&Value::Null))?
             }
 
             Service::Random => ((host.random() >> 11) as f64 / (1_u64 << 53) as f64).into(),

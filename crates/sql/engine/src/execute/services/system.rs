@@ -36,6 +36,17 @@ impl Services<'_> {
         (now, then.map(|it| self.mirror_of(it)))
     }
 
+    /// The `regclass` or its like that has this name or this OID.
+    pub(super) fn reference(&self, ty: types::Type, named: &Value) -> Result<Value, SqlError> {
+        let value = self.mirror().reference(ty, named)?;
+        if self.session_state.calls.are_confined() {
+            let found = self.catalog.mentions(&types::Expr::Constant(value.clone()));
+            self.executor
+                .check_reach(found, self.catalog, self.session_state)?;
+        }
+        Ok(value)
+    }
+
     /// `has_table_privilege`, `pg_has_role` and their kin.
     pub(in crate::execute) fn has_right(
         &self,

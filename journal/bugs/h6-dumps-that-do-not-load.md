@@ -1,6 +1,6 @@
 # H6. Dumps that did not load
 
-Status: mended, but for one kind
+Status: mended
 
 **How it showed.** A load stopped at a trigram operator, at `nextval` in a body, at a check with `IS DISTINCT FROM` on `citext`, and at its first reconnection if the superuser had a new password.
 
@@ -20,7 +20,8 @@ Status: mended, but for one kind
 
 An index needs no waiver. The load leaves it [unreadable](../indexes-on-routines.md#a-body-that-is-broken-between-two-steps), and the grant builds it.
 
-**Still open.** A unique index whose function gives other results before its grant, and no error, may find duplicates. `pg_restore` with each `--section` in turn has the grants first.
+A unique index whose function gives other results before its grant, and no error, may find duplicates. The source had none, so it must have had the grant. A superuser's load then builds the index again as if every schema were open.
+The index records that, so its table gets `55000` until the grant comes. To build every index so would leave those tables unwritable whose source lacked the grant too.
 
 **Cost.** Such an index is built twice, each time in one transaction.
 

@@ -13,6 +13,6 @@ Status: mended, but for one kind
 **Cost.** `pg_depend` has rows that PostgreSQL's lacks. They bar no `DROP`.
 
 **Still open.** If a generated column calls the overload, and its own table or any index holds the older call, no order serves: `pg_dump` makes a table whole, and indexes last. That load now fails, where it used to
-give the older call to the overload in silence. A tester proposed to leave the row out of `pg_depend` there, which would bring back the silence. Rename one of the two functions, and dump again.
+give the older call to the overload in silence. A tester proposed to leave the row out of `pg_depend` there, which would bring back the silence. A hint in a comment would do the same in PostgreSQL. Only new syntax that names an overload could load, and only here. Rename one of the two functions, and dump again.
 
 **Test.** `./dev known-bugs dumps`; `./dev compat dumps`.

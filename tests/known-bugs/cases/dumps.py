@@ -305,10 +305,17 @@ def a_dump_loads_though_one_table_calls_a_polymorphic_function_and_its_later_ove
 @case("promise", coordinators=1, control=False)
 def a_dump_loads_though_a_unique_index_needs_a_grant_to_compare_citext(db):
     """Before the grant its function compares text, without an error, and so finds duplicates. journal/bugs/h6-dumps-that-do-not-load.md."""
-    dumped_and_loaded(
+    sessions = dumped_and_loaded(
         db,
         "CREATE ROLE app; CREATE SCHEMA aside; GRANT USAGE ON SCHEMA aside TO app; CREATE EXTENSION citext SCHEMA aside",
         "CREATE FUNCTION f(x aside.citext) RETURNS bool IMMUTABLE LANGUAGE sql SET search_path = aside AS $$ SELECT x = 'A' $$",
         "ALTER FUNCTION f OWNER TO app; CREATE TABLE t (a aside.citext); INSERT INTO t VALUES ('a'), ('b')",
-        "CREATE UNIQUE INDEX ON t (f(a))",
+        "CREATE UNIQUE INDEX keys ON t (f(a))",
     )
+    expect_alike(sessions, "SELECT ledgerline.check_index('keys'), a FROM t WHERE f(a) = true")
+    session = sessions[1]
+    expect(session.error("INSERT INTO t VALUES ('A')") == "23505", "the loaded index takes a duplicate")
+    session("DROP INDEX keys; REVOKE USAGE ON SCHEMA aside FROM app", "SET check_function_bodies = off", "CREATE UNIQUE INDEX keys ON t (f(a))")
+    expect(session.error("INSERT INTO t VALUES ('A')") == "55000", "the index is written before its grant")
+    session("DROP INDEX keys", "INSERT INTO t VALUES ('A')")
+    expect(session.error("CREATE UNIQUE INDEX keys ON t (f(a))") == "23505", "true duplicates are passed over")

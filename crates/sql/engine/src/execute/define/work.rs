@@ -225,7 +225,29 @@ impl Context<'_> {
         let needs_rights =
             index.is_unique() && self.session_state.variables.vintage() == types::Vintage::New;
         let excuses = |error: &SqlError| leaves_no_entry(error, needs_rights);
+        let savepoint = self.txn().await.savepoints();
+        let may_await_grants = self.may_await_grants(index);
+        if may_await_grants {
+            self.txn().await.set_savepoint();
+        }
         let built = self.build(&self.run.reader, table, index, excuses).await;
+        if may_await_grants {
+            let mut txn = self.txn().await;
+            if (built.as_ref()).is_err_and(|it| it.error.state == SqlState::UNIQUE_VIOLATION) {
+                txn.roll_back_to(savepoint).await?;
+                txn.release_savepoint(savepoint);
+                let built = Box::pin(self.build_as_granted(table, index, &mut txn)).await?;
+                let message = format!(
+                    "index \"{}\" awaits a grant to its function's owner",
+                    index.name
+                );
+                let detail =
+                    "Its table cannot be written until that role may use the function's schemas.";
+                warnings.push(SqlError::new(SqlState::WARNING, message).with_detail(detail));
+                return Ok(Some(built));
+            }
+            txn.release_savepoint(savepoint);
+        }
         let Some(error) = built.map_err(|it| self.without_values(it, table, index))? else {
             return Ok(None);
         };
@@ -239,6 +261,36 @@ impl Context<'_> {
         let same = table.indexes.iter_mut().filter(|it| it.oid == oid);
         same.for_each(|it| it.state = IndexState::Unreadable);
         Ok(Some(table.into()))
+    }
+
+    /// Whether a superuser is loading a dump, whose grants come last, and may change what the index's routines find.
+    fn may_await_grants(&self, index: &Index) -> bool {
+        let (role, vintage) = self.services().writer();
+        vintage == types::Vintage::Restored
+            && self.run.catalog.rights(role).is_superuser()
+            && index
+                .personal_schemas
+                .as_ref()
+                .is_some_and(|it| !it.is_empty())
+    }
+
+    /// Builds `index` as if every schema were open, and returns its table with a record of that.
+    /// So it is neither read nor written until its routines truly find the same.
+    async fn build_as_granted(
+        &self,
+        table: &Table,
+        index: &Index,
+        txn: &mut Transaction,
+    ) -> Result<Object, Failure> {
+        let open = Rc::new(self.run.catalog.with_open_schemas());
+        let run = Run::for_upkeep(PlanContext::new(&open), txn);
+        let cx = Context::new(self.executor, self.session_state, &run, txn);
+        cx.build(&self.run.reader, table, index, |_| false).await?;
+        let reach = binder::indexed::Reaches::new(&open).of(table, index);
+        let mut table = table.clone();
+        let same = table.indexes.iter_mut().filter(|it| it.oid == index.oid);
+        same.for_each(|it| it.personal_schemas = Some(reach.personal_schemas().clone()));
+        Ok(table.into())
     }
 
     /// A routine's error may quote a row, and whoever has changed that routine may have no right to the table.

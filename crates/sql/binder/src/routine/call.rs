@@ -195,10 +195,20 @@ impl Scope<'_> {
                 .iter()
                 .all(|it| it.ty.is_some() || is_spared(it, routine))
                 && (!given.is_empty() || self.marks_omissions);
-            let operand = match reading.gathers && place + 1 == parameters.len() {
+            let has_no_domain = |it: &Typed| it.modifier.and_then(Modifier::as_domain).is_none();
+            let is_of_base_type =
+                given.iter().any(|it| it.ty.is_some()) && given.iter().all(has_no_domain);
+            let mut operand = match reading.gathers && place + 1 == parameters.len() {
                 true => self.gathered(parameter, ty, given)?,
                 false => self.argument_bound(parameter, ty, given)?,
             };
+            // A cast from a domain to its base type takes no operation, but decides what the routine gives.
+            if is_of_base_type
+                && domain.is_none()
+                && !matches!(parameter.ty.pattern(), Pattern::Exactly(_))
+            {
+                self.mark_type(&mut operand, ty);
+            }
             operands.push(match domain.is_none() || is_fitted {
                 true => operand,
                 false => self.fit_argument(Typed::new(operand, ty), parameter, (ty, domain))?,

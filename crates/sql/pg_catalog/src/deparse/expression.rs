@@ -246,6 +246,12 @@ impl Printer<'_> {
                     self.cast(self.print(operand, Some(ty)), ty, None).0
                 }
                 Pattern::Exactly(ty) => self.argument(operand, Some(ty)),
+                _ if let Expr::Apply(Operation::Written(ty), inner) = operand
+                    && self.type_of(&inner[0]) == Some(*ty)
+                    && self.may_have_a_domain(&inner[0]) =>
+                {
+                    self.cast(self.print(operand, None), *ty, None).0
+                }
                 _ => self.argument(operand, settled(place)),
             };
             let value = match arguments.len() < place {

@@ -42,6 +42,41 @@ impl Printer<'_> {
         }
     }
 
+    /// Whether its printed text might be bound as a value of a domain, or an array of one.
+    pub(super) fn may_have_a_domain(&self, expression: &Expr) -> bool {
+        use Operation::*;
+        let is_domain = |it: Option<types::Modifier>| it.and_then(|it| it.as_domain()).is_some();
+        let is_polymorphic = |it| !matches!(it, Pattern::Exactly(_));
+        let is_passed_on = || (expression.operands().iter()).any(|it| self.may_have_a_domain(it));
+        match expression {
+            Expr::Column(at) => self
+                .columns
+                .get(*at)
+                .is_some_and(|it| is_domain(it.modifier)),
+            Expr::Parameter(_) | Expr::Constant(_) => false,
+            Expr::Apply(operation, operands) => match *operation {
+                Subject(_) => true,
+                Guarded(_, modifier) => is_domain(Some(modifier)),
+                Field(at) => {
+                    (self.field_of(&operands[0], at)).is_some_and(|it| is_domain(it.modifier))
+                }
+                Service(types::Service::Routine(call)) => {
+                    let routine = self.mirror.catalog().routine(catalog::Oid(call.oid));
+                    routine.is_some_and(|it| {
+                        is_domain(it.returns.modifier())
+                            || (is_polymorphic(it.returns.pattern()) && is_passed_on())
+                    })
+                }
+                Function(it, _) => is_polymorphic(it.declaration().returns) && is_passed_on(),
+                Case | Switch | Coalesce | Greatest | Least | NullIf => is_passed_on(),
+                Array(_) | Matrix(_) | Subscript | Slice | Collate(_) | Written(_) => {
+                    is_passed_on()
+                }
+                _ => false,
+            },
+        }
+    }
+
     pub(super) fn field_of(&self, record: &Expr, index: usize) -> Option<catalog::Column> {
         self.mirror
             .catalog()

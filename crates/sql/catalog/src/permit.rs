@@ -259,6 +259,7 @@ impl Terms {
     pub fn check_past(&self, then: &Catalog, now: &Catalog) -> Result<(), SqlError> {
         let Self { actor, needs, .. } = self;
         let reads = |need: &Need| match need.what {
+            Use::Object(oid, Privileges::EXECUTE, _) => then.lends_rights(oid),
             Use::Object(_, privilege, _) => privilege == Privileges::SELECT,
             Use::Reserved(..) => true,
         };
@@ -277,7 +278,9 @@ impl Terms {
             let view = needs.views.iter().find(|it| Some(it.oid) == need.via);
             let rights = then.rights(view.map_or(actor.current, |it| it.owner));
             match need.what {
-                Use::Object(oid, privilege @ (Privileges::SELECT | Privileges::USAGE), extent) => {
+                Use::Object(oid, privilege, extent)
+                    if privilege == Privileges::USAGE || reads(need) =>
+                {
                     if let Some(object) = then.object(oid) {
                         rights.require(privilege, &object, extent)?;
                     }
@@ -295,6 +298,17 @@ impl Terms {
         let (own, theirs) = (&self.needs, &other.needs);
         std::ptr::eq(self, other)
             || (self.actor == other.actor && own.uses == theirs.uses && own.views == theirs.views)
+    }
+}
+
+impl Catalog {
+    /// Whether a call of `routine` may read by another role's rights, with no further check of the caller's.
+    pub fn lends_rights(&self, routine: Oid) -> bool {
+        self.routine(routine).is_some_and(|it| match it.body {
+            crate::Body::Aggregate(_) => (self.used_by(it).filter_map(|it| self.routine(it)))
+                .any(|it| it.traits.is_security_definer),
+            _ => it.traits.is_security_definer,
+        })
     }
 }
 

@@ -212,8 +212,8 @@ impl SessionState {
         oid: Oid,
         own: &Rc<Catalog>,
     ) -> Result<(), SqlError> {
-        if any_of == Privileges::SELECT
-            && let Some(then) = self.past_for(role)
+        if let Some(then) = self.past_for(role)
+            && (any_of == Privileges::SELECT || then.lends_rights(oid))
             && let Some(object) = then.object(oid)
         {
             then.rights(role).require(any_of, &object, Extent::Whole)?;
@@ -225,6 +225,37 @@ impl SessionState {
             (None, Some(object)) if object.owner().is_some_and(|it| rights.acts_as(it)) => Ok(()),
             (None, _) => Err(catalog::denied("permission denied for a dropped relation")),
         }
+    }
+
+    /// Fails unless a `SECURITY DEFINER` routine, as its snapshot has it, may still have its owner's rights.
+    pub(crate) fn check_definer(
+        &self,
+        routine: &catalog::Routine,
+        txn: &Transaction,
+    ) -> Result<(), Failure> {
+        let Some(today) = self.clearance.borrow().judge.clone() else {
+            return Ok(());
+        };
+        let now = today.routine(routine.oid);
+        let is_revoked =
+            now.is_some_and(|it| it.owner != routine.owner || !it.traits.is_security_definer);
+        // As with a view, a body that has been narrowed must not show what it used to.
+        let is_replaced =
+            || txn.has_imported_snapshot() && now.is_none_or(|it| !it.is_like(routine));
+        if !(is_revoked || is_replaced())
+            || self.draft.borrow().has_changed(routine.oid)
+            || today.rights(self.variables.actor().current).is_superuser()
+        {
+            return Ok(());
+        }
+        let (kind, name) = (routine.kind.word(), &routine.name);
+        Err(match txn.has_imported_snapshot() {
+            true => catalog::denied(format!(
+                "permission denied for {kind} {name}, which has since changed"
+            ))
+            .into(),
+            false => Failure::redefined_as(kind, name),
+        })
     }
 
     /// Readies an error for the client: logs it if it is a refusal, and leaves out any detail that

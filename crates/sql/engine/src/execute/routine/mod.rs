@@ -344,6 +344,9 @@ impl Nest<'_> {
             if definer.is_none() && settings.is_empty() {
                 return self.run_body(&compiled, invocation).await;
             }
+            if routine.traits.is_security_definer {
+                self.session_state.check_definer(&routine, self.txn)?;
+            }
             let today = self.session_state.judge_or(&invocation.catalog);
             let role = definer.map(|it| {
                 today

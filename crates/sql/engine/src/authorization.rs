@@ -80,6 +80,9 @@ impl SessionState {
         catalogs: &Catalogs,
         txn: &Transaction,
     ) -> Result<(), Failure> {
+        if self.calls.is_at_top() {
+            self.draft.borrow_mut().begin_statement();
+        }
         let confirmed_at = self.clearance.borrow().confirmed_at;
         if txn.is_speculative() && base::planted!("authorize-no-blind-write") {
             return Ok(());

@@ -55,7 +55,7 @@ pub use draws::with_sequences;
 pub use image::Image;
 pub use logging::set_decoded_whole;
 pub use occupancy::{Occupancy, Occupant};
-pub use premises::{Intent, Occasion, Preparations};
+pub use premises::{Intent, Occasion, Preparations, permit_to_call};
 pub use rewrites::{Rewrites, Told};
 pub use rows::{TableRows, duplicate_in};
 pub use sponsor::{Shield, Sponsor};

@@ -217,6 +217,7 @@ impl Executor {
     ) -> Result<u64, Failure> {
         run.fetcher.check(&session_state.variables)?;
         (session_state.authorize(permit, Planned::Earlier, &self.catalogs, txn)).await?;
+        session_state.draft.borrow_mut().note_permit(permit);
         let cx = Context::new(self, session_state, run, txn);
         if sink.audience() == Audience::ClientOfUtility {
             cx.start_storing();

@@ -24,6 +24,12 @@ impl Deref for Permitted {
 }
 
 impl Permitted {
+    /// For a plan that has been judged. A routine above it or beneath it may go on to write.
+    fn noted(plan: Rc<Plan>, session_state: &SessionState) -> Self {
+        session_state.draft.borrow_mut().note_permit(&plan.permit);
+        Self(plan)
+    }
+
     /// For a statement that follows its template.
     pub fn blind(plan: Rc<Plan>, session_state: &SessionState) -> Result<Self, SqlError> {
         session_state.authorize_blind(&plan.permit)?;
@@ -65,7 +71,7 @@ impl Executor {
     ) -> Result<Permitted, Failure> {
         (session_state.authorize(&plan.permit, Planned::Earlier, &self.catalogs, txn)).await?;
         plan.permit.check(plan.permit.catalog())?;
-        Ok(Permitted(plan))
+        Ok(Permitted::noted(plan, session_state))
     }
 
     /// Sees to it that `session_state` may run `plan`, and that `txn` may write what that writes, waiting
@@ -113,6 +119,7 @@ impl Executor {
                 return Err(refusal.into());
             }
             draft.borrow_mut().rely_on(&plan.permit);
+            draft.borrow_mut().note_write();
             for permit in session_state.calls.permits(plan.permit.catalog()) {
                 draft.borrow_mut().rely_on(&permit);
             }
@@ -122,10 +129,10 @@ impl Executor {
         if matches!(plan.root, Root::Utility)
             || catalogs.admit_at_once((&plan, &path), &mut draft.borrow_mut(), txn)
         {
-            return Ok(Some(Permitted(plan)));
+            return Ok(Some(Permitted::noted(plan, session_state)));
         }
         let admission =
             Box::pin(catalogs.admit(session_state.database_oid, (&plan, path), draft, txn)).await?;
-        Ok((admission == Admission::Granted).then_some(Permitted(plan)))
+        Ok((admission == Admission::Granted).then(|| Permitted::noted(plan, session_state)))
     }
 }

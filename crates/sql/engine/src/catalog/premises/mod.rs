@@ -13,6 +13,7 @@
 
 mod local_locks;
 mod preparations;
+mod statement;
 mod warrant;
 
 use std::rc::Rc;
@@ -32,6 +33,7 @@ use warrant::Warrant;
 
 pub use local_locks::{Intent, Sessions, inquiry};
 pub use preparations::Preparations;
+pub use statement::permit_to_call;
 
 /// Cheap to clone.
 #[derive(Clone, Default)]
@@ -49,6 +51,7 @@ pub struct Premises {
     drawn: SmallVec<[Rc<Sequence>; 1]>,
     /// Those of its statements that write or lock, since it last changed the catalog.
     permits: SmallVec<[Rc<Terms>; 4]>,
+    statement: statement::StatementRights,
     /// One for each of its definitions that a revocation could yet undo.
     warrants: Vector<Warrant>,
     /// The database of its session, once it has defined anything. That may be in another's catalog.
@@ -92,6 +95,8 @@ impl Draft {
             connected_to,
             // Each is checked when its statement is run, for one that is never run is no premise.
             preparations: _,
+            // It joins `permits` at the statement's first write.
+            statement: _,
             // This matters only where the snapshot moves under a plan.
             may_read_any_table: _,
             used_bytes: _,
@@ -147,9 +152,9 @@ impl Draft {
     }
 
     /// Has the commit check that a statement which writes is still allowed.
-    pub fn rely_on(&mut self, permit: &Rc<Permit>) {
+    pub fn rely_on(&mut self, permit: &Permit) {
         let permits = &mut self.premises.permits;
-        if !permits.iter().any(|it| it.is_like(permit.terms())) {
+        if !statement::is_among(permit.terms(), permits) {
             permits.push(permit.terms().clone());
         }
     }
@@ -205,6 +210,7 @@ impl Premises {
             permits,
             warrants,
             connected_to,
+            statement,
             // What has been read cannot be unread, nor a number undrawn, nor a description untold.
             used: _,
             used_bytes: _,
@@ -215,6 +221,7 @@ impl Premises {
         } = saved;
         self.written.clone_from(written);
         self.permits.clone_from(permits);
+        self.statement.clone_from(statement);
         (self.warrants, self.connected_to) = (warrants.clone(), *connected_to);
     }
 

@@ -66,6 +66,7 @@ impl Draft {
         alteration: &Alteration,
     ) {
         self.premises.connected_to = Some(connected_to);
+        self.note_write();
         let permits = mem::take(&mut self.premises.permits);
         // Nothing can be taken from the superuser `ledgerline`.
         if (actor == Actor::default() && permits.is_empty())

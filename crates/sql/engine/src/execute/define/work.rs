@@ -66,6 +66,7 @@ impl Executor {
             }
         };
         session_state.draft.borrow_mut().rely_on(&plan.permit);
+        session_state.draft.borrow_mut().note_write();
         let given = plan.description.columns.iter().flatten();
         let made = table.visible_columns().map(|(_, it)| (it.ty, it.modifier));
         if !given.map(|it| (it.ty, it.lasting_modifier())).eq(made) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use base::TableId;
-use catalog::{Actor, Catalog, Extent, Need, Needs, Oid, Permit, Privileges, Rules, Use};
+use catalog::{Actor, Catalog, Oid, Permit, Rules};
 use planner::PlanContext;
 use types::{SqlError, SqlState};
 
@@ -173,6 +173,10 @@ impl Calls {
         self.are_confined.get()
     }
 
+    pub fn is_at_top(&self) -> bool {
+        self.stack.borrow().is_empty()
+    }
+
     pub(super) fn is_at_top_and_alone(&self) -> bool {
         self.is_alone.get() && self.stack.borrow().is_empty()
     }
@@ -209,21 +213,14 @@ impl Calls {
         Frame(self)
     }
 
-    /// What the calls that are under way have needed. A write inside them rests on that too.
-    pub fn permits(&self, catalog: &Rc<Catalog>) -> Vec<Rc<Permit>> {
+    /// What the calls that are under way have needed. A write inside them rests on that, even after a procedure's `COMMIT`.
+    pub fn permits(&self, catalog: &Rc<Catalog>) -> Vec<Permit> {
         let mut calls = Vec::from_iter(self.stack.borrow().iter().filter_map(|it| it.executed));
         calls.sort_by_key(|(actor, routine)| (*routine, actor.current));
         calls.dedup();
         // A routine may drop itself.
         calls.retain(|(_, routine)| catalog.routine(*routine).is_some());
-        let permit = |(actor, routine)| {
-            let what = Use::Object(routine, Privileges::EXECUTE, Extent::Whole);
-            let needs = Needs {
-                uses: [Need { via: None, what }].into(),
-                ..Needs::default()
-            };
-            Permit::new(actor, needs, catalog.clone()).into()
-        };
+        let permit = |(actor, routine)| crate::catalog::permit_to_call(actor, routine, catalog);
         calls.into_iter().map(permit).collect()
     }
 

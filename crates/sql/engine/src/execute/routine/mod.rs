@@ -327,7 +327,13 @@ impl Nest<'_> {
                     variables.actor(),
                     self.caller.and_then(|it| it.definer.or(it.opener)),
                 );
-                frame.note_execution(other.map_or(actor, |it| actor.acting_as(it)), routine.oid);
+                let actor = other.map_or(actor, |it| actor.acting_as(it));
+                frame.note_execution(actor, routine.oid);
+                // A speculative transaction commits only in its own epoch.
+                if !self.txn.is_speculative() {
+                    let judge = self.session_state.judge_or(&invocation.catalog);
+                    (self.session_state.draft.borrow_mut()).note_call(actor, routine.oid, &judge);
+                }
             }
             let compiled = self.executor.routines.compiled(
                 &routine,

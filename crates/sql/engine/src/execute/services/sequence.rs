@@ -173,7 +173,7 @@ impl Services<'_> {
                 ..Needs::default()
             };
             let permit = Permit::new(actor, needs, self.session_state.judge_or(self.catalog));
-            draft.borrow_mut().rely_on(&permit.into());
+            draft.borrow_mut().rely_on(&permit);
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ PostgreSQL rebuilds no index for a change to its function, and so is mostly no c
 """
 
 from rig import case, expect
+from steps import users
 
 RATE = "CREATE FUNCTION rate() RETURNS int IMMUTABLE RETURN 2"
 NEW_RATE = "CREATE OR REPLACE FUNCTION rate() RETURNS int IMMUTABLE RETURN 3"
@@ -234,3 +235,42 @@ def an_index_follows_a_routine_in_a_strangers_schema_whose_name_its_function_com
     """`every_name` in crates/sql/binder/src/indexed/walk.rs leaves out another role's schema that the body never mentions, so it is refused."""
     body = "DECLARE r int; BEGIN EXECUTE 'SELECT d' || 'en.rate()' INTO r; RETURN n * r; END"
     expect_a_true_index(db, A_STRANGERS_RATE, body, NEW_RATE.replace("rate", "den.rate"))
+
+
+CARD = "4111222233334444"
+
+
+@case("hole")
+def a_rebuilds_error_code_shows_no_row_to_a_stranger(db):
+    _, bank, other = users(db, "bank", "other")
+    bank("CREATE TABLE cards (id int PRIMARY KEY, number varchar)", f"INSERT INTO cards VALUES (1, '{CARD}')")
+    bank("CREATE FUNCTION norm(t varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN lower(t); END'", "CREATE INDEX ON cards (norm(number))")
+    expect(other.error("TABLE cards") == "42501", "it may read")
+    body = "BEGIN RAISE 'x' USING ERRCODE = 'Z' || substr(t, {}, 4); END"
+    codes = [other.error(f"CREATE OR REPLACE FUNCTION lower(t varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ {body.format(n)} $$") for n in (1, 5, 9, 13)]
+    expect("".join((it or "")[1:] for it in codes) != CARD, f"the codes spell the row: {codes}")
+
+
+@case("hang")
+def a_strangers_schema_whose_name_is_part_of_a_word_holds_up_no_writer(db):
+    admin, bank, other = users(db, "bank", "other")
+    admin("REVOKE CREATE ON SCHEMA public FROM other", "CREATE SCHEMA zzz AUTHORIZATION other", "CREATE SCHEMA low AUTHORIZATION other")
+    bank("CREATE TABLE c AS SELECT 'a'::text number", "SET lock_timeout = '3s'")
+    bank("CREATE FUNCTION n(x text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT lower($1)' INTO x USING x; RETURN x; END $$", "CREATE INDEX ON c (n(number))")
+    errors = {}
+    for schema in ("zzz", "low"):
+        other("BEGIN", f"CREATE FUNCTION {schema}.q() RETURNS int RETURN 1")
+        errors[schema] = bank.error("UPDATE c SET number = number || 'x'")
+        other("ROLLBACK")
+    expect(not any(errors.values()), errors)
+
+
+@case("hole")
+def a_rebuilds_outcome_tells_a_stranger_nothing_of_the_rows(db):
+    """journal/bugs/nx-rebuild-runs-a-strangers-code.md."""
+    _, bank, other = users(db, "bank", "other")
+    bank(f"CREATE TABLE cards AS SELECT '{CARD}'::varchar AS number")
+    bank("CREATE FUNCTION norm(t varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN lower(t); END'", "CREATE INDEX ON cards (norm(number))")
+    guess = "BEGIN IF t LIKE '{}%' THEN RAISE SQLSTATE 'ZZZZZ'; END IF; RETURN t; END".format
+    wrong, right = (other.error(f"CREATE OR REPLACE FUNCTION lower(t varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ {guess(it)} $$") for it in "54")
+    expect(wrong == right, "a right guess is told from a wrong one")

@@ -250,9 +250,15 @@ fn written_words(routine: &Routine) -> Result<BTreeSet<Word>, String> {
 
 /// Any role that has a schema could otherwise hold up the index's writers, by changing what is in it.
 fn is_near(schema: &catalog::Schema, routine: &Routine, text: &str) -> bool {
+    let is_in_a_word = |it: char| it.is_alphanumeric() || it == '_';
+    let is_whole = |(at, name): (usize, &str)| {
+        !text[..at].ends_with(is_in_a_word) && !text[at + name.len()..].starts_with(is_in_a_word)
+    };
     schema.owner == routine.owner
         || schema.owner < Oid::FIRST_FREE
-        || text.contains(&schema.name.to_lowercase())
+        || text
+            .match_indices(&schema.name.to_lowercase())
+            .any(is_whole)
 }
 
 fn every_name(routine: &Routine, text: &str, catalog: &Catalog) -> BTreeSet<Word> {

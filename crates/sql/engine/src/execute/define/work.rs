@@ -306,7 +306,12 @@ impl Context<'_> {
                 "index \"{}\" cannot take one of its table's rows",
                 index.name
             );
-            failure.error = SqlError::new(failure.error.state, message);
+            // A routine may spell a row in its SQLSTATE too.
+            let state = match failure.error.state {
+                it @ (SqlState::UNIQUE_VIOLATION | SqlState::FEATURE_NOT_SUPPORTED) => it,
+                _ => SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+            };
+            failure.error = SqlError::new(state, message);
         }
         failure
     }

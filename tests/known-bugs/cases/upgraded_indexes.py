@@ -98,3 +98,29 @@ def an_old_default_follows_a_function_that_is_replaced_after_finalizing(db):
     session.connection.add_notice_handler(lambda it: warnings.append(it.message_primary))
     found = session(fee(5), "INSERT INTO bills (id) VALUES (1) RETURNING fee")
     expect(found == [(5,)], f"{found}, after {warnings}")
+
+
+@case("wrong", coordinators=1, control=False)
+def a_generated_column_keeps_the_old_releases_results_until_finalizing(db):
+    """Otherwise two coordinators would give one row different values, and it would pass a unique index twice."""
+    before_finalize(db, *HELPERS)
+    session = db.session()
+    for at, body in enumerate(MISTAKES[:-1]):
+        session(f"CREATE FUNCTION f{at}(int) RETURNS bool {body}", f"ALTER TABLE t ADD g{at} bool GENERATED ALWAYS AS (f{at}(n)) STORED")
+    session("ALTER TABLE t ADD called bool GENERATED ALWAYS AS (third((n / n)::cash) = 0.125) STORED")
+    [(_, *old)] = session("INSERT INTO t VALUES (2) RETURNING *")
+    finalize(db)
+    [(_, *new)] = db.session()("UPDATE t SET n = n WHERE n = 2 RETURNING *")
+    expect(all(old) and not any(new), (old, new))
+
+
+@case("wrong", coordinators=1, control=False)
+def no_query_reads_an_old_index_whose_function_has_a_variable_like_a_column(db):
+    before_finalize(
+        db,
+        """CREATE TABLE users (id int PRIMARY KEY, email text COLLATE "C", alias text); INSERT INTO users VALUES (1, 'a', 'JOSÉ')""",
+        f"CREATE FUNCTION norm(x text) RETURNS text {PL} 'DECLARE e users.email%TYPE := x; BEGIN RETURN lower(e); END'",
+        "CREATE INDEX ON users (norm(alias))",
+    )
+    finalize(db)
+    expect(db.session()("SELECT id FROM users WHERE norm(alias) = norm('JOSÉ')") == [(1,)], "the index misses the row")

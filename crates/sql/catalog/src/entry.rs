@@ -12,7 +12,7 @@ use types::terms::Terms;
 use types::{SqlError, SqlState, Value, key, row};
 
 use crate::table::MAX_KEY_BYTES;
-use crate::{Catalog, Index, Table, Uniqueness};
+use crate::{Catalog, Computed, Index, Table, Uniqueness};
 
 /// A row's entries in an inverted index are all in memory at once.
 const MAX_ENTRY_BYTES_OF_A_ROW: usize = 8 << 20;
@@ -61,14 +61,14 @@ impl Table {
         let mut terms = Terms::new();
         if (index.predicate.as_ref()).map_or(Ok(true), |it| {
             catalog
-                .compute(it, values, Some(index))
+                .compute(it, values, Computed::Index(index))
                 .map(|it| it == true.into())
         })? {
             for (place, key) in index.keys.iter().enumerate() {
-                terms.extend(
-                    key.term_class()
-                        .terms(place, &catalog.compute(&key.value, values, Some(index))?),
-                );
+                terms.extend(key.term_class().terms(
+                    place,
+                    &catalog.compute(&key.value, values, Computed::Index(index))?,
+                ));
             }
         }
         let size =
@@ -104,13 +104,13 @@ impl Table {
     ) -> Result<Option<Entry>, SqlError> {
         assert!(!index.is_inverted(), "a row has many entries there");
         if let Some(predicate) = &index.predicate
-            && catalog.compute(predicate, values, Some(index))? != true.into()
+            && catalog.compute(predicate, values, Computed::Index(index))? != true.into()
         {
             return Ok(None);
         }
         let mut fields = Vec::with_capacity(index.keys.len() + self.key.len());
         for key in &index.keys {
-            fields.push(catalog.compute(&key.value, values, Some(index))?);
+            fields.push(catalog.compute(&key.value, values, Computed::Index(index))?);
         }
         let is_unique = match index.uniqueness {
             Uniqueness::NotUnique => false,

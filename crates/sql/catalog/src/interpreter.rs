@@ -9,7 +9,7 @@ use crate::{
     Acl, Catalog, Column, Grant, Index, Oid, Privileges, Role, Routine, Schema, Source, Table,
 };
 
-type Evaluate = dyn Fn(&Rc<Catalog>, &Expr, &[Value], Option<&Index>) -> Result<Value, SqlError>;
+type Evaluate = dyn Fn(&Rc<Catalog>, &Expr, &[Value], Computed<'_>) -> Result<Value, SqlError>;
 
 /// By which release's rules routines give their results.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -18,7 +18,15 @@ pub enum Rules {
     Present,
     /// Those of cluster version 6, with its mistakes. An index that was built under them keeps them
     /// until it is built again, since its entries could not otherwise be found.
+    /// Generated columns keep them while the cluster is at that version, so that all coordinators agree.
     Version6,
+}
+
+/// What an expression is worked out for.
+#[derive(Clone, Copy)]
+pub enum Computed<'a> {
+    Index(&'a Index),
+    GeneratedColumn(Rules),
 }
 
 /// Gives what an expression that calls routines makes of a row. That must follow from the catalog
@@ -41,15 +49,14 @@ impl std::fmt::Debug for Interpreter {
 }
 
 impl Catalog {
-    /// `index` is the one that has `expr`, or `None` for a generated column.
     pub fn compute(
         self: &Rc<Self>,
         expr: &Expr,
         row: &[Value],
-        index: Option<&Index>,
+        computed: Computed<'_>,
     ) -> Result<Value, SqlError> {
         match expr.contains(&|it| it.routine().is_some()) {
-            true => self.interpreter.0(self, expr, row, index),
+            true => self.interpreter.0(self, expr, row, computed),
             false => expr.evaluate(row, &[]),
         }
     }

@@ -50,7 +50,9 @@ impl Reach {
                 Body::Aggregate(_) => true,
             },
             Object::UserType(it) => !it.form.is_enum(),
-            other => other.name() == "citext",
+            Object::Extension(it) => it.name == "citext",
+            // A variable may take a collation, a domain or an interval's fields from a relation's column.
+            _ => true,
         };
         BTreeSet::from_iter(called.map(|it| it.schema)).len() > 1
             || self.objects.values().any(is_changed)

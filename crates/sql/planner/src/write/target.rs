@@ -192,12 +192,17 @@ impl Target {
         &self,
         mut values: Vec<Value>,
         kept: &[usize],
-        (writer, vintage): (catalog::Oid, Vintage),
+        (writer, vintage, rules): (catalog::Oid, Vintage, catalog::Rules),
         evaluate: impl Fn(&Expr, &[Value]) -> Result<Value, SqlError>,
     ) -> Result<NewRow, SqlError> {
-        for (position, expr) in self.generated().iter().filter(|it| !kept.contains(&it.0)) {
+        for (position, renewed) in self.generated().iter().filter(|it| !kept.contains(&it.0)) {
+            let expr = match (&self.table.columns[*position].source, rules) {
+                (Source::Generated(stored), catalog::Rules::Version6) => stored,
+                _ => renewed,
+            };
             let catalog = self.catalog_for(writer, vintage);
-            values[*position] = catalog.compute(expr, &values, None)?;
+            values[*position] =
+                catalog.compute(expr, &values, catalog::Computed::GeneratedColumn(rules))?;
         }
         let catalog::AdmittedRow {
             key,

@@ -9,7 +9,7 @@
 
 use std::rc::{Rc, Weak};
 
-use catalog::{Catalog, Database, Interpreter, Oid, Routine, Rules};
+use catalog::{Catalog, Computed, Database, Interpreter, Oid, Routine, Rules};
 use planner::{Plan, PlanContext};
 use types::{Columns, Operation, Service, SqlError, SqlState, Type, Value};
 
@@ -33,8 +33,11 @@ struct Confined<'a> {
 
 impl Executor {
     pub(crate) fn interpreter(executor: Weak<Self>) -> Interpreter {
-        Interpreter(Rc::new(move |catalog, expr, row, index| {
-            let rules = index.map_or(Rules::Present, catalog::Index::rules);
+        Interpreter(Rc::new(move |catalog, expr, row, computed| {
+            let (rules, index) = match computed {
+                Computed::Index(index) => (index.rules(), Some(index.oid)),
+                Computed::GeneratedColumn(rules) => (rules, None),
+            };
             let routines = catalog.routines_in(expr);
             let row = Confined {
                 executor: &executor.upgrade().expect("it is running the statement"),
@@ -43,7 +46,7 @@ impl Executor {
                 outermost: routines.first().ok_or_else(gone)?,
                 routines: &routines,
                 rules,
-                index: index.map(|it| it.oid).filter(|_| rules == Rules::Present),
+                index: index.filter(|_| rules == Rules::Present),
             };
             expr.evaluate(&row, &[])
         }))

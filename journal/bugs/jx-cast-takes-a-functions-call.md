@@ -8,8 +8,8 @@ Status: mended
 
 **Cause.** Only a function of just the argument's type was preferred. PostgreSQL takes such a call for a cast only if that needs no conversion, or goes by way of text.
 
-**Fix.** That rule, where some routine has the name.
+**Fix.** That rule. At first it held only where some routine had the name, so seed 450 still differed: a body with such a call was accepted here, and got `42883` in PostgreSQL.
 
-**Cost.** Where none has, the call is still a cast, and PostgreSQL refuses it. It has one plain meaning, and a dump of 0.4.0 may hold it.
+**Cost.** A query or a quoted body that relied on it now gets `42883` too. It stays a cast in a stored view or standard body, in a dump that is being loaded, and until an upgrade is finalized.
 
-**Test.** `./dev known-bugs a_call_that_has_a_domains_name`.
+**Test.** `./dev known-bugs domains_name`; `DUMPS_FIRST_SEED=450 DUMPS_SEEDS=1 ./dev compat dumps`.

@@ -278,6 +278,16 @@ def a_call_that_has_a_domains_name_is_a_cast_only_if_that_converts_nothing(db):
         expect(session("TABLE v") == [(1, 200, 3)], session("TABLE v"))
 
 
+@case("promise", coordinators=1, control=False)
+def only_a_dump_may_convert_a_value_by_a_call_of_a_domains_name(db):
+    """PostgreSQL refuses such a call, and 0.4.0 stored it."""
+    domain, view = "CREATE DOMAIN amount AS int", "CREATE VIEW v AS SELECT amount(2::bigint) AS a"
+    expect(db.session().error(domain, view) == "42883", "the call is taken for a cast")
+    body = "CREATE FUNCTION f() RETURNS int RETURN amount(3::bigint)"
+    for session in dumped_and_loaded(db, domain, "SET check_function_bodies = off", view, body):
+        expect(session("ALTER DOMAIN amount RENAME TO cents", "SELECT a, f() FROM v") == [(2, 3)], "the casts are lost")
+
+
 @case("wrong", coordinators=1)
 def a_new_body_calls_an_older_overload_and_not_itself(db):
     """Its routine does not yet exist when its names are looked up."""

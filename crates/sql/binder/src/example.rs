@@ -28,6 +28,7 @@ pub(crate) fn empty() -> Namespace {
         dates: Default::default(),
         intervals: Default::default(),
         rules: Default::default(),
+        vintage: types::Vintage::New,
         now: None,
         catalog: Catalog::new(Database::LEDGERLINE).into(),
         path: SearchPath::default(),

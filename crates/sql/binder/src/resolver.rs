@@ -313,6 +313,12 @@ impl Resolver {
         self.names.rules == catalog::Rules::Version6
     }
 
+    /// Whether the text may be a dump's, or one that a coordinator of 0.4.0 would accept beside this one.
+    pub fn allows_old_spellings(&self) -> bool {
+        self.names.vintage == types::Vintage::Restored
+            || self.cluster_version() < base::ClusterVersion::V7
+    }
+
     pub fn is_superuser(&self) -> bool {
         (self.names.catalog.rights(self.names.actor.current)).is_superuser()
     }

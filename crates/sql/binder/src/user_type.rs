@@ -63,7 +63,11 @@ impl Scope<'_> {
     /// argument's type, or if the cast would take more than another name for the value, or its text.
     fn prefers_a_routine(&mut self, call: &Call, value: &Expression) -> Bound<bool> {
         let routines = self.routines_named(&call.function)?;
-        if routines.is_empty() || self.resolver.keeps_old_results() {
+        // 0.4.0 took any such call for a cast, so one may be in a stored definition or in a dump.
+        let may_be_old = self.views.referents().is_some()
+            || self.made_with.is_some()
+            || self.resolver.allows_old_spellings();
+        if (routines.is_empty() && may_be_old) || self.resolver.keeps_old_results() {
             return Ok(false);
         }
         let Typed { ty, modifier, .. } = self.bind(value)?;
@@ -76,6 +80,12 @@ impl Scope<'_> {
         };
         let is_text = |it: Type| it.category() == types::Category::String;
         let converts = (ty.zip(to))
+            .filter(|(from, to)| {
+                !matches!(
+                    (from, to.0),
+                    (Type::Integer, Type::Oid) | (Type::Oid, Type::Integer)
+                )
+            })
             .is_some_and(|(from, (to, _))| from != to && !is_text(from) && !is_text(to));
         Ok(converts || (ty.is_some() && routines.iter().any(|it| it.signature() == given)))
     }

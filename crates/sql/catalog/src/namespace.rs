@@ -20,6 +20,7 @@ pub struct Namespace {
     /// Definitions and plans may use nothing that a later version introduced.
     pub cluster_version: base::ClusterVersion,
     pub rules: crate::Rules,
+    pub vintage: types::Vintage,
 }
 
 impl Namespace {

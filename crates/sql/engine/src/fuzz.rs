@@ -75,6 +75,7 @@ impl Workspace {
                 dates: Default::default(),
                 intervals: Default::default(),
                 rules: Default::default(),
+                vintage: types::Vintage::New,
                 now: None,
             },
             first_free: Oid(20_000),

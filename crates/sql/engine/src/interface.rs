@@ -121,6 +121,7 @@ impl SessionState {
             dates: self.variables.style().dates,
             intervals: self.variables.style().intervals,
             now: None,
+            vintage: self.variables.vintage(),
             rules: self.calls.rules(),
             cluster_version: self.cluster_version(),
             catalog,

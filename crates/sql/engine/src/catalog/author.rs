@@ -75,6 +75,7 @@ impl Request<'_> {
             dates: self.dates,
             intervals: Default::default(),
             rules: Default::default(),
+            vintage: self.vintage,
             now: self.now,
             cluster_version: self.cluster_version,
             actor: self.actor,

@@ -21,6 +21,7 @@ pub fn show_key(catalog: &Rc<Catalog>, table: &Table, index: &Index, key: &Key) 
         dates: Default::default(),
         intervals: Default::default(),
         rules: Default::default(),
+        vintage: types::Vintage::New,
         now: None,
     };
     let mirror = Mirror::new(names);

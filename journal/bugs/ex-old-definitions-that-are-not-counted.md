@@ -2,7 +2,7 @@
 
 Status: mended
 
-They are now bounded, but the refusal at that bound can still fall on another session.
+They are now bounded, but the refusal at that bound can still fall on another session of the same role.
 
 **How it showed.** One session kept changing ten tables of 1,500 columns. After each round, another new session opened a cursor and left it open.
 75 such sessions made a coordinator with 256 MiB grow by as much again, and none was refused. No answer was wrong.
@@ -20,7 +20,10 @@ One old catalog, such as a dump's, cannot reach that bound. The cache's own earl
 
 The count at once showed another keeper. A session that was in no transaction still had the catalog by which its last statement was authorized. It now lets that go.
 
+At first that refusal fell on every role. Now it falls on the login role whose open transactions keep the most epochs, and the others have a reserve of half as much again.
+One role's sessions cannot be told apart: a new one keeps nothing yet. Only ending the oldest transactions would spare it, and that would fail a long dump for a migration's sake.
+
 **Test.** `./dev known-bugs old_definitions`.
 
-**Cost.** At the bound, anybody's new cursor gets `53200` until old transactions end, since nothing is taken from those that have it. Blocks that write only narrow tables are counted and never refused.
+**Cost.** At the bound, that role's new cursor gets `53200` until old transactions end, since nothing is taken from those that have it. Blocks that write only narrow tables are counted and never refused.
 After a migration of over 38 MiB of definitions, an older transaction may have to load its catalog again, or get `40001` where its snapshot could have moved.

@@ -55,6 +55,9 @@ def keepers_of_old_definitions_are_refused_while_others_have_room(db):
     expect(error == "53200", f"a block that writes a broad table got {error}")
     error = migrator.error("BEGIN", "INSERT INTO narrow SELECT cardinality(array_agg(g)) FROM generate_series(1, 200000) g", "COMMIT")
     expect(error is None, f"a bystander got {error}")
+    migrator("CREATE USER clerk PASSWORD 'for-this-case' IN ROLE pg_write_all_data")
+    error = db.session(user="clerk", password="for-this-case").error(*keep, "INSERT INTO broad0 (c1) VALUES (1)", "COMMIT")
+    expect(error is None, f"another role got {error}")
     for keeper in keepers:
         keeper("ROLLBACK")
     for version in range(len(keepers) + 2):

@@ -141,8 +141,14 @@ impl Catalogs {
 
     /// For a statement after which its session would keep large definitions, whatever becomes of them.
     /// One catalog alone, however old, never fails another session so.
-    pub fn check_room_to_keep(&self) -> Result<(), SqlError> {
-        self.outdated.check(self.max_weight_bytes)
+    pub fn check_room_to_keep(&self, session_state: &crate::SessionState) -> Result<(), SqlError> {
+        let (role, epoch) = (session_state.login.oid, self.coordinator.likely_catalog());
+        let keeper = self.outdated.admit(role, epoch, self.max_weight_bytes)?;
+        let keepers = &mut session_state.draft.borrow_mut().keepers;
+        if keepers.last() != Some(&keeper) {
+            keepers.push(keeper);
+        }
+        Ok(())
     }
 
     /// Each database's definitions have a bound, but there may be any number of databases.

@@ -26,6 +26,8 @@ pub struct Draft {
     /// Most transactions have none.
     pub(super) own: Option<Rc<Own>>,
     pub(super) logging: Logging,
+    /// One for each epoch in which it has opened a cursor, or written a wide table.
+    pub(super) keepers: Vec<super::outdated::Keeper>,
 }
 
 #[derive(Clone, Default)]
@@ -94,6 +96,7 @@ impl Draft {
             own,
             logging,
             has_read: _,
+            keepers: _,
         } = saved;
         self.premises.go_back_to(premises);
         self.own.clone_from(own);

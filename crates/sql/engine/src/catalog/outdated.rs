@@ -3,14 +3,18 @@
 //! A cursor keeps its whole catalog, and a transaction the tables that it has written. Those cost
 //! nothing until somebody else changes them, and many sessions may share one. So no session is
 //! charged. Each version counts once towards the coordinator's [`Memory`], until its last keeper goes.
+//!
+//! Past the bound, the role whose transactions keep the most epochs may keep no more. The others have a reserve.
 
 use std::any::Any;
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use base::{HashMap, Host, SharedCell};
 use catalog::{Catalog, Oid};
+use coordinator::CatalogEpoch;
 use types::{SqlError, SqlState};
 
 use crate::{Charge, Memory};
@@ -19,6 +23,11 @@ use crate::{Charge, Memory};
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 /// So little is not worth that, and is not charged.
 const SMALL_BYTES: usize = 1 << 20;
+/// The reserve is this fraction of the bound.
+const SHARE_FOR_RESERVE: usize = 2;
+
+/// A login role, and the epoch whose definitions it keeps. A transaction holds this for as long as it may.
+pub type Keeper = Rc<(Oid, CatalogEpoch)>;
 
 /// One version of a definition, and its weight.
 type Version = (Weak<dyn Any>, usize);
@@ -30,6 +39,7 @@ pub struct Outdated {
     versions: SharedCell<HashMap<usize, Version>>,
     charge: SharedCell<Charge>,
     is_sweeping: Cell<bool>,
+    keepers: SharedCell<Vec<Weak<(Oid, CatalogEpoch)>>>,
 }
 
 impl Outdated {
@@ -39,6 +49,7 @@ impl Outdated {
             versions: SharedCell::default(),
             charge: SharedCell::new(memory.charge()),
             is_sweeping: Cell::new(false),
+            keepers: SharedCell::default(),
         }
     }
 
@@ -74,8 +85,42 @@ impl Outdated {
         bytes > max_bytes && self.sweep() > max_bytes
     }
 
+    /// Lets `role` keep the definitions of `epoch`, or fails with 53200.
+    pub fn admit(
+        &self,
+        role: Oid,
+        epoch: CatalogEpoch,
+        max_bytes: usize,
+    ) -> Result<Keeper, SqlError> {
+        let has_reserve = self.exceed(max_bytes) && !self.keeps_most(role, epoch);
+        self.check(max_bytes + usize::from(has_reserve) * (max_bytes / SHARE_FOR_RESERVE))?;
+        let mut keepers = self.keepers.borrow_mut();
+        keepers.retain(|it| it.strong_count() > 0);
+        let known = (keepers.iter().filter_map(Weak::upgrade)).find(|it| **it == (role, epoch));
+        Ok(known.unwrap_or_else(|| {
+            let keeper = Rc::new((role, epoch));
+            keepers.push(Rc::downgrade(&keeper));
+            keeper
+        }))
+    }
+
+    /// Whether `role` keeps some epochs before `present`, and no other role keeps more.
+    fn keeps_most(&self, role: Oid, present: CatalogEpoch) -> bool {
+        let mut counts = BTreeMap::<Oid, usize>::new();
+        for keeper in self
+            .keepers
+            .borrow()
+            .iter()
+            .filter_map(Weak::upgrade)
+            .filter(|it| it.1 < present)
+        {
+            *counts.entry(keeper.0).or_default() += 1;
+        }
+        counts.contains_key(&role) && counts.get(&role) == counts.values().max()
+    }
+
     /// Fails with 53200 if they take more than `max_bytes`.
-    pub fn check(&self, max_bytes: usize) -> Result<(), SqlError> {
+    fn check(&self, max_bytes: usize) -> Result<(), SqlError> {
         if !self.exceed(max_bytes) {
             return Ok(());
         }

@@ -109,14 +109,13 @@ impl Executor {
         let path = session_state.variables.search_path().into();
         if !plan.written.is_empty() {
             if session_state.is_in_block
-                && let Err(refusal) = catalogs.check_room_to_keep()
                 && let weights = plan
                     .written
                     .iter()
                     .map(|it| plan.permit.catalog().weight_of(it.oid))
                 && weights.sum::<usize>() > crate::Memory::FREE_BYTES
             {
-                return Err(refusal.into());
+                catalogs.check_room_to_keep(session_state)?;
             }
             draft.borrow_mut().rely_on(&plan.permit);
             draft.borrow_mut().note_write();

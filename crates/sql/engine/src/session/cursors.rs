@@ -208,7 +208,10 @@ impl Session {
             let bytes = Cursor::UNCOUNTED_BYTES;
             self.engine.memory().check(bytes, open.count() * bytes)?;
         } else if self.state.block == Block::Explicit {
-            self.engine.executor().catalogs.check_room_to_keep()?;
+            self.engine
+                .executor()
+                .catalogs
+                .check_room_to_keep(&self.session_state)?;
         }
         self.ready_to_open(prepared).await?;
         (self.open_with_restarts((prepared, origin), parameters, declare)).await

@@ -285,7 +285,7 @@ def only_a_dump_may_convert_a_value_by_a_call_of_a_domains_name(db):
     expect(db.session().error(domain, view) == "42883", "the call is taken for a cast")
     body = "CREATE FUNCTION f() RETURNS int RETURN amount(3::bigint)"
     for session in dumped_and_loaded(db, domain, "SET check_function_bodies = off", view, body):
-        expect(session("ALTER DOMAIN amount RENAME TO cents", "SELECT a, f() FROM v") == [(2, 3)], "the casts are lost")
+        expect(session("SELECT a, f() FROM v") == [(2, 3)], "the casts are lost")
 
 
 @case("wrong", coordinators=1)

@@ -103,14 +103,15 @@ def an_old_default_follows_a_function_that_is_replaced_after_finalizing(db):
 @case("wrong", coordinators=1, control=False)
 def a_generated_column_keeps_the_old_releases_results_until_finalizing(db):
     """Otherwise two coordinators would give one row different values, and it would pass a unique index twice."""
-    before_finalize(db, *HELPERS)
-    session = db.session()
+    before_finalize(db, "CREATE DATABASE old")
+    session = db.session(dbname="old")
+    session(*HELPERS)
     for at, body in enumerate(MISTAKES[:-1]):
         session(f"CREATE FUNCTION f{at}(int) RETURNS bool {body}", f"ALTER TABLE t ADD g{at} bool GENERATED ALWAYS AS (f{at}(n)) STORED")
     session("ALTER TABLE t ADD called bool GENERATED ALWAYS AS (third((n / n)::cash) = 0.125) STORED")
     [(_, *old)] = session("INSERT INTO t VALUES (2) RETURNING *")
     finalize(db)
-    [(_, *new)] = db.session()("UPDATE t SET n = n WHERE n = 2 RETURNING *")
+    [(_, *new)] = db.session(dbname="old")("UPDATE t SET n = n WHERE n = 2 RETURNING *")
     expect(all(old) and not any(new), (old, new))
 
 

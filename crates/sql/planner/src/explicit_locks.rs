@@ -3,8 +3,8 @@
 //!
 //! Also tells whether it asks about definitions, since no such answer may be older than a lock.
 
-use binder::Work;
 use binder::algebra::{Nested, Relation};
+use binder::{BoundStatement, Work};
 use types::{Inquiry, Operation, Service};
 
 pub fn are_taken(work: &mut Work, nested: &mut Nested) -> bool {
@@ -13,7 +13,10 @@ pub fn are_taken(work: &mut Work, nested: &mut Nested) -> bool {
 }
 
 /// Whether it reads the system catalogs, or a function that stands for a look into them.
-pub fn reads_definitions(work: &mut Work, nested: &mut Nested) -> bool {
+pub fn reads_definitions(statement: &mut BoundStatement) -> bool {
+    if statement.permit.needs().labels.are_listed {
+        return true;
+    }
     // Audit triggers call these for each row, and a rename is too rare to take a timestamp ahead for.
     // Like any lookup, they are checked at the statement's end.
     let inquires = |it| match it {
@@ -22,8 +25,8 @@ pub fn reads_definitions(work: &mut Work, nested: &mut Nested) -> bool {
         ) => false,
         _ => matches!(it, Operation::Service(it) if it.reads_definitions()),
     };
-    work.has_any(
-        nested,
+    statement.work.has_any(
+        &mut statement.nested,
         |it| matches!(it, Relation::System(it) if it.lists_definitions()),
         inquires,
     )

@@ -110,8 +110,7 @@ fn plan_with(
     let uses = Uses::of(&mut statement.work, &mut statement.nested);
     let takes_explicit_locks =
         explicit_locks::are_taken(&mut statement.work, &mut statement.nested);
-    let reads_definitions = statement.permit.needs().labels.are_listed
-        || explicit_locks::reads_definitions(&mut statement.work, &mut statement.nested);
+    let reads_definitions = explicit_locks::reads_definitions(&mut statement);
     let reentry = Reentry::of_queries(&mut statement.work, &mut statement.nested, catalog);
     let slots = statement.description.parameters.len()..statement.slots;
     let (picks, lone_call) = match &statement.work {

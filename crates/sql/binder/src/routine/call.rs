@@ -195,18 +195,13 @@ impl Scope<'_> {
                 .iter()
                 .all(|it| it.ty.is_some() || is_spared(it, routine))
                 && (!given.is_empty() || self.marks_omissions);
-            let has_no_domain = |it: &Typed| it.modifier.and_then(Modifier::as_domain).is_none();
-            let is_of_base_type =
-                given.iter().any(|it| it.ty.is_some()) && given.iter().all(has_no_domain);
+            let is_of_base_type = domain.is_none() && settle_on_a_base_type(parameter, &given);
             let mut operand = match reading.gathers && place + 1 == parameters.len() {
                 true => self.gathered(parameter, ty, given)?,
                 false => self.argument_bound(parameter, ty, given)?,
             };
             // A cast from a domain to its base type takes no operation, but decides what the routine gives.
-            if is_of_base_type
-                && domain.is_none()
-                && !matches!(parameter.ty.pattern(), Pattern::Exactly(_))
-            {
+            if is_of_base_type {
                 self.mark_type(&mut operand, ty);
             }
             operands.push(match domain.is_none() || is_fitted {
@@ -513,4 +508,11 @@ pub fn support_call(
         ))
     };
     crate::bind_with(names, crate::inputs::Inputs::of_routine(environment), &work)
+}
+
+/// Whether `parameter` is polymorphic, and the arguments that are `given` for it have a type but no domain.
+fn settle_on_a_base_type(parameter: &catalog::Parameter, given: &[Typed]) -> bool {
+    !matches!(parameter.ty.pattern(), Pattern::Exactly(_))
+        && given.iter().any(|it| it.ty.is_some())
+        && (given.iter()).all(|it| it.modifier.and_then(Modifier::as_domain).is_none())
 }

@@ -1,15 +1,17 @@
-# `recover` cannot join two histories if a shard split in the lost one
+# `recover` erased a child, or could not join two histories, if a shard split in the lost one
 
-Status: open
+Status: mended. Nothing is erased under any cluster version, and `recover` serves from version 7. [What remains](../two-maps.md#what-remains) is loud, or is a gap in the file of discarded commits.
 
-**Found by** a story of recovery, in which the balancer happened to split a shard.
+**Found by** a story of recovery, in which the balancer happened to split a shard. The erasure was suspected by reading, and then reproduced.
 
-**How it shows.** The oracles go on from old folders. The data nodes that know better do not start, and `recover` gives up. A backup serves.
-If the old map has meanwhile passed their version, they do start, and `recover` stops the cluster and then says that no map has the split. Twelve seeds of that erased nothing.
-By reading, a node may erase the child if the other history has given its number to another shard (`discard_the_unwanted`). So copy the folders first.
+**How it showed.** The oracles went on from old folders while the nodes of a shard that had split were away. Those did not start, and `recover` gave up.
+If the oracles' map had meanwhile passed their version, as after some coordinators had joined, they did start. `recover` then had **all three erase the child**, with its rows from before the histories parted.
+A running node that had only been cut off applied the other history's changes to its own map. A shard that had moved in the lost history could not be recovered either.
 
-**Cause.** By reading: a node refuses a map that lacks one of its shards (`check_succeeds`), before it asks whether the oracles have lost its commits.
+**Cause.** A node took a map with a higher version for the successor of its own. A recovery skips 10,000 ids, so that map then called the child abandoned.
 
-**Fix.** None has been built. Such a node could wait, and offer its map to `recover`. But the other history may have split a shard too, under the same number. Neither map then covers all the rows, and nothing merges two.
+**Fix.** Maps are compared by their fingerprints, and a node keeps its own until `recover` has merged the two. See [two maps](../two-maps.md).
 
-**Test.** `known_bugs::recover_joins_two_histories_though_a_shard_split_in_the_lost_one`, which is expected to fail.
+**Test.** The stories in `two_maps`, with four planted bugs, and the model of the same name. Without the fix, `a_map_with_a_higher_version_that_never_knew_a_child_erases_none` fails with "data-4 erased the child".
+
+**Cost.** About 12 bytes in each answer to a data node's heartbeat. An operator's split is refused while most nodes of any shard are away. A child that was given up while its node was down keeps its space until every shard is served.

@@ -11,7 +11,7 @@ use storage::{Disk, DiskError};
 
 use crate::bootstrap_record::{BootstrapRecord, Stance};
 use crate::cores::{Cores, Parts};
-use crate::follower::{Follower, SavedMap};
+use crate::follower::Follower;
 use crate::format_mark::Marker;
 use crate::founding::Notary;
 use crate::holdings::DataHoldings;
@@ -22,6 +22,7 @@ use crate::oracle_membership::Word;
 use crate::positions::{AskFork, SavedPositions, Witnessed, find_fork, report_reliance};
 use crate::register::{Keepers, Register};
 use crate::repair::Repairer;
+use crate::saved_map::SavedMap;
 use crate::{Config, Front, StartError, cutoff, oracle_membership, stop};
 
 /// A running node. It runs for as long as its host does, whether or not this is kept.
@@ -327,7 +328,7 @@ impl Assembly {
         let register = self.register(&disk, identity.is_none())?;
         let reliance = report_reliance(&disk, reporter)?;
         let saved_positions = SavedPositions::load(disk.log.clone(), reporter)?;
-        let (placement, saved) = self.join_with(&disk, identity, &incarnation).await?;
+        let (placement, mut saved) = self.join_with(&disk, identity, &incarnation).await?;
         host.spawn(
             register
                 .clone()
@@ -337,6 +338,7 @@ impl Assembly {
         marker.follow(async move |known| maps.map_when(|it| it.cluster_version() > known).await);
         let oracle = oracle_membership::oracle_client(host, links, &placement);
         let witnessed = self.await_witness(&oracle, &disk, reliance).await;
+        saved.catch_up(host, &placement).await?;
         host.spawn(saved_positions.keep_up(host.clone(), reporter.clone()));
 
         let id = placement.membership().node;
@@ -394,7 +396,7 @@ impl Assembly {
         Cores::start(parts, &links, &server)
     }
 
-    /// Joins as a data node, and saves the cluster's incarnation and a map that has shards.
+    /// Joins as a data node, saves the cluster's incarnation, and waits for a map that has shards.
     async fn join_with(
         &self,
         disk: &Disk,
@@ -409,11 +411,11 @@ impl Assembly {
         incarnation.follow(membership, peers).await?;
         let identity =
             identity.unwrap_or_else(|| Identity::new(self.reporter.profile(), membership, None));
-        let mut saved = SavedMap::new(disk.log.clone(), identity);
-        saved.advance(placement.map()).await?;
+        let mut saved = SavedMap::new(disk.log.clone(), identity, self.reporter.clone());
+        saved.join(placement.map()).await?;
         self.await_map(&placement, |map| !map.shards().is_empty())
             .await;
-        saved.advance(placement.map()).await?;
+        saved.join(placement.map()).await?;
         Ok((placement, saved))
     }
 

@@ -4,7 +4,6 @@
 //! oracles. On each it says all that it wants again, and the replicas ignore what they have heard
 //! before or what their own logs have overtaken.
 
-use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Host, NodeId, ShardId};
@@ -12,45 +11,14 @@ use futures_util::future::join_all;
 use multiraft::GroupSpec;
 use placement::{ClusterMap, ShardInfo, Stage};
 use protocol::Child;
-use storage::Log;
 
-use crate::StartError;
 use crate::cores::Cores;
-use crate::identity::Identity;
 use crate::old_copies::OldCopies;
 use crate::positions::Witnessed;
+use crate::saved_map::SavedMap;
 
 /// Only a leader acts on a split, and the lead may come to this node at any time.
 const REMINDER: Duration = Duration::from_millis(100);
-
-/// The version of the map that is on a data node's disk, which is the only one that it acts on.
-pub(crate) struct SavedMap {
-    log: Rc<dyn Log>,
-    identity: Identity,
-}
-
-impl SavedMap {
-    pub fn new(log: Rc<dyn Log>, identity: Identity) -> Self {
-        Self { log, identity }
-    }
-
-    /// Fails, and writes nothing, if to go by `map` might erase a replica that it never knew of.
-    pub async fn advance(&mut self, map: Rc<ClusterMap>) -> Result<(), StartError> {
-        if let Some(saved) = &self.identity.map {
-            if *saved == map {
-                return Ok(());
-            }
-            map.check_succeeds(saved, self.identity.membership.node)?;
-        }
-        self.identity.map = Some(map);
-        Ok(self.identity.save(&*self.log).await?)
-    }
-
-    pub fn get(&self) -> Rc<ClusterMap> {
-        let map = self.identity.map.clone();
-        map.expect("a node saves the map with which it joins")
-    }
-}
 
 pub(crate) struct Follower {
     id: NodeId,
@@ -91,6 +59,9 @@ impl Follower {
                     false => Some(newer.await),
                 };
                 if let Some(newer) = newer {
+                    if saved.awaits_a_merge_into(&newer) {
+                        placement.leave_a_lost_map();
+                    }
                     own_host.or_halt(saved.advance(newer).await);
                     this.follow(&saved.get());
                 }
@@ -123,6 +94,7 @@ impl Follower {
         }
         let children = map.splits().iter().map(|split| &split.child);
         for child in children.filter(|child| child.is_held_by(self.id)) {
+            self.old_copies.forget(child.id);
             let spec = self.spec(map, child);
             self.cores
                 .tell(child.id, |core| core.shards.open(spec, None));

@@ -18,6 +18,7 @@
 //! | [`five_copies`] | the restart rule with two old disks at once |
 //! | [`recovery`] | a forced recovery from a copy that is behind |
 //! | [`histories`] | a shard that outlives oracles which are put back from old disks |
+//! | [`two_maps`] | a split that only such a shard's copy of the map has |
 //! | [`upgrade`] | finalizing a rolling upgrade, while nodes go back |
 //!
 //! The tests search the small scenarios, and drop each rule in turn to see a promise break. The example
@@ -44,5 +45,6 @@ pub mod stand_ins;
 pub mod standby;
 #[cfg(test)]
 mod tests;
+pub mod two_maps;
 pub mod upgrade;
 pub mod wave;

@@ -24,6 +24,8 @@ const EAGER_PAUSE: Duration = Duration::from_millis(100);
 const LOST_TOUCH: Duration = Duration::from_secs(3);
 /// More heartbeats than a leader answers between being deposed and finding out.
 const MAX_DENIALS: u32 = 4;
+/// The same for a data node, whose heartbeats may be eager, and whose restart costs more.
+const MAX_OLDER_ANSWERS: u32 = 20;
 
 #[derive(Clone)]
 pub struct Client(Rc<State>);
@@ -150,6 +152,11 @@ impl Client {
     }
 
     pub(crate) fn absorb(&self, update: Update) {
+        if matches!(&update, Update::StepsFrom(from, _) if self.map().contradicts(*from))
+            && !base::planted!("apply-steps-to-any-map")
+        {
+            self.leave_a_lost_map();
+        }
         let before = self.map().version();
         if let Err(error) = self.0.edition.borrow_mut().absorb(update) {
             tracing::warn!(%error, "cannot follow a change to the cluster map");
@@ -240,6 +247,7 @@ impl Client {
                 .0
                 .links
                 .to(&oracles[oracles.len() - 1 - turn % oracles.len()]);
+            let mut older_answers = 0;
             loop {
                 if confirmed < generation.get() {
                     self.fetch_restored_map().await;
@@ -252,6 +260,7 @@ impl Client {
                 };
                 (spacing, last_answer) = (reply.spacing, self.0.host.now());
                 reporter.note_oracle_commits(reply.commits);
+                self.count_if_older(&mut older_answers, &heartbeat, reply.update.as_ref());
                 if let Some(update) = reply.update {
                     self.absorb(update);
                 }
@@ -262,7 +271,7 @@ impl Client {
                 reporter.bulletin().want(reply.last_commit);
                 denials = if reply.is_listed { 0 } else { denials + 1 };
                 if denials >= MAX_DENIALS {
-                    self.leave_a_lost_past();
+                    self.leave_a_lost_past(reporter.profile().role);
                 }
                 let is_awaited = !self.map().is_established() || self.map().is_busy(self.0.id);
                 reply.room.into_iter().for_each(|it| self.0.room.set(it));
@@ -281,10 +290,32 @@ impl Client {
         }
     }
 
+    /// Keeps the `count` of answers in a row from a leader that lacks the version of the `heartbeat`.
+    /// Oracles that a recovery has given up do not count.
+    fn count_if_older(&self, count: &mut u32, heartbeat: &Heartbeat, answer: Option<&Update>) {
+        let older = self.map().recovered_at().unwrap_or(0)..heartbeat.version;
+        *count = match answer {
+            Some(Update::StepsFrom(from, _)) if older.contains(&from.version) => *count + 1,
+            _ => 0,
+        };
+        if *count >= MAX_OLDER_ANSWERS {
+            self.leave_a_lost_map();
+        }
+    }
+
+    /// As a data node starts, it compares the map that it has saved with one that a leader confirms.
+    pub fn leave_a_lost_map(&self) -> ! {
+        tracing::error!(
+            "restarting, since the oracles lack this node's version of the cluster map"
+        );
+        self.0.host.restart()
+    }
+
     /// The oracles have been put back from a backup that is older than this node's admission. A coordinator
     /// would go on with OIDs and definitions from the time that was undone.
-    fn leave_a_lost_past(&self) {
-        if (self.map().find_node(self.0.id)).is_some_and(|it| it.role == Role::Coordinator)
+    fn leave_a_lost_past(&self, role: Role) {
+        if role == Role::Coordinator
+            && self.map().find_node(self.0.id).is_some()
             && !base::planted!("outlive-a-restore")
         {
             tracing::warn!("restarting, since the cluster has no record of this coordinator");

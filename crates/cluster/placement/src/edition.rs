@@ -6,10 +6,12 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
+use base::ClusterVersion;
 use base::codec::{self, Malformed};
 use serde::{Deserialize, Serialize};
 
-use crate::ClusterMap;
+use crate::map::Revision;
+use crate::{ClusterMap, Role};
 
 /// Beyond this many changes, the whole map is about as cheap to send.
 const MAX_RECENT_STEPS: usize = 1024;
@@ -27,12 +29,14 @@ pub(crate) struct Step {
 pub(crate) enum Update {
     Steps(Vec<Step>),
     Whole(Box<ClusterMap>),
+    /// The steps, if any, that follow a revision of the sender's. It needs cluster version 7.
+    StepsFrom(Revision, Vec<Step>),
 }
 
 pub(crate) struct Edition {
     map: Rc<ClusterMap>,
-    /// Oldest first, with no gap up to the map.
-    recent: VecDeque<Step>,
+    /// Oldest first, with no gap up to the map. Each has the revision that it was applied to.
+    recent: VecDeque<(Revision, Step)>,
 }
 
 impl Edition {
@@ -47,7 +51,8 @@ impl Edition {
 
     /// Changes the map in place. It is copied only if someone still holds this version.
     pub fn apply(&mut self, command: &[u8]) -> Result<(), Malformed> {
-        let (from, change) = (self.map.version(), codec::decode(command)?);
+        let (before, change) = (self.map.revision(), codec::decode(command)?);
+        let from = before.version;
         Rc::make_mut(&mut self.map).apply(change);
         if self.map.version() > from + 1 {
             // The map was restored. Another holder's version of the same number may be a different one.
@@ -57,21 +62,40 @@ impl Edition {
                 self.recent.pop_front();
             }
             let command = command.to_vec();
-            self.recent.push_back(Step { from, command });
+            self.recent.push_back((before, Step { from, command }));
         }
         Ok(())
     }
 
     /// The changes since `version`, unless there are none or some are forgotten.
-    pub fn steps_since(&self, version: u64) -> Option<Vec<Step>> {
-        let first = self.recent.binary_search_by_key(&version, |step| step.from);
-        Some(self.recent.range(first.ok()?..).cloned().collect())
+    fn steps_since(&self, version: u64) -> Option<(Revision, Vec<Step>)> {
+        let first = self
+            .recent
+            .binary_search_by_key(&version, |it| it.1.from)
+            .ok()?;
+        let steps = self.recent.range(first..).map(|it| it.1.clone());
+        Some((self.recent[first].0, steps.collect()))
+    }
+
+    /// The same for another node. A data node acts on its copy, so it is always told which history this is.
+    pub fn steps_for(&self, role: Role, version: u64) -> Option<Update> {
+        let steps = self.steps_since(version);
+        if role != Role::Data || self.map.cluster_version() < ClusterVersion::V7 {
+            return Some(Update::Steps(steps?.1));
+        }
+        let none = (version >= self.map.version()).then(|| (self.map.revision(), Vec::new()));
+        steps
+            .or(none)
+            .map(|(from, steps)| Update::StepsFrom(from, steps))
     }
 
     /// What the holder of `version` lacks, if anything.
     pub fn update_for(&self, version: u64) -> Option<Update> {
         let whole = || Update::Whole(Box::new(ClusterMap::clone(&self.map)));
-        let steps = || self.steps_since(version).map_or_else(whole, Update::Steps);
+        let steps = || {
+            self.steps_since(version)
+                .map_or_else(whole, |it| Update::Steps(it.1))
+        };
         (self.map.version() > version).then(steps)
     }
 
@@ -82,7 +106,7 @@ impl Edition {
                 *self = Self::new(map.into());
             }
             Update::Whole(_) => {}
-            Update::Steps(steps) => {
+            Update::Steps(steps) | Update::StepsFrom(_, steps) => {
                 for step in steps {
                     if step.from == self.map.version() {
                         self.apply(&step.command)?;

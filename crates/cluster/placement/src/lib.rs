@@ -49,7 +49,8 @@ pub use holdings::{Holdings, Inventory};
 pub use incarnation::{Bulletin, Gap, Incarnation};
 pub use layout::{MAX_COPIES, MAX_SHARDS, REPLICAS, crowds_by_leaving};
 pub use map::{
-    ClusterMap, NodeInfo, OracleMembership, Profile, Role, ShardInfo, Split, Stage, Standing,
+    ClusterMap, LostMaps, NodeInfo, OracleMembership, Profile, Role, ShardInfo, Split, Stage,
+    Standing,
 };
 pub use map_replica::MapReplica;
 pub use report::{OracleCommits, Report, Reporter};

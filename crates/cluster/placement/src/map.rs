@@ -1,6 +1,8 @@
 //! The durable facts about a cluster: its nodes, its shards, and the moves and splits under way.
 
 mod change;
+mod lineage;
+mod merge;
 mod node;
 mod oracle_membership;
 mod relays;
@@ -14,10 +16,12 @@ use multiraft::{Founding, GroupSpec, Member, ReplicaSet};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::change::Change;
+use self::lineage::Lineage;
+pub(crate) use self::lineage::Revision;
+pub use self::merge::LostMaps;
 pub use self::node::{NodeInfo, Profile, Role, Standing};
 pub use self::oracle_membership::OracleMembership;
 use self::oracle_membership::Seating;
-use self::restore::Lineage;
 pub use self::shard::{ShardInfo, Split, Stage};
 use crate::Refusal;
 

@@ -222,6 +222,7 @@ impl State {
     }
 
     fn heartbeat(&self, beat: Heartbeat, own: &Reporter) -> Result<HeartbeatReply, Setback> {
+        let role = beat.report.profile.role;
         let is_listed = (self.map()?.find_node(beat.node))
             .is_some_and(|it| it.profile() == beat.report.profile);
         // Even a map replica that does not lead notes it, so that an operator can find the node with no
@@ -237,8 +238,9 @@ impl State {
         }
         self.news.notify();
         self.audience.note(beat.node, beat.version);
+        let steps = self.edition().steps_for(role, beat.version);
         Ok(HeartbeatReply {
-            update: self.edition().update_for(beat.version),
+            update: steps.or_else(|| self.edition().update_for(beat.version)),
             commits: own.own_commits(),
             is_listed,
             room: self.room.get(),

@@ -1,7 +1,8 @@
 //! Brings back every group that has lost its majority for good, from the best copy that is left.
 //!
 //! 1. The map comes first, since data nodes need it to start. It takes in the newest version that any
-//!    running node has, in memory or on its disk, and the lost nodes are evicted.
+//!    running node has, in memory or on its disk, and the lost nodes are evicted. If the oracles have
+//!    already gone on without that version, the two are merged (`lost_maps`).
 //! 2. Every node is fenced, so that no client is served (`fence`).
 //! 3. Each shard's last copy goes on alone. The oracle's comes last, since only the shards know which
 //!    timestamps have been used.
@@ -14,6 +15,7 @@
 
 mod fence;
 mod fork;
+mod lost_maps;
 mod moment;
 mod overlap;
 
@@ -24,8 +26,8 @@ use multiraft::{ForcedRecovery, Position, Remnant, TERMS_LEAPT};
 use oracle::Recorded;
 use placement::messages::{Recover, TIMEOUT};
 use placement::{
-    ClusterMap, Finding, Incarnation, NodeInfo, Prognosis, Role, ShardInfo, ShardReport, Standing,
-    Survey, offer_old_copies,
+    ClusterMap, Finding, Incarnation, LostMaps, NodeInfo, Prognosis, Role, ShardInfo, ShardReport,
+    Standing, Survey, offer_old_copies,
 };
 
 use self::fence::Fence;
@@ -110,6 +112,12 @@ pub enum RecoverError {
     )]
     Uncharted(ShardId),
     #[error(
+        "shard {0} has split or moved in a history that the oracles have lost, and they have since given \
+         the same ids to other shards or nodes\n\
+         hint: keep every folder, and restore a backup"
+    )]
+    MapsConflict(ShardId),
+    #[error(
         "a last copy is behind, and the cluster cannot go back to its time, since {0}\n\
          hint: the cluster stays stopped. Start any node that is missing and run this again, or restore a \
          backup. `--keep-later` goes on with what is left, and may leave transactions in part"
@@ -185,6 +193,10 @@ impl Admin {
             {
                 let mut findings = survey.findings(map);
                 overlaps.mark(&survey, map, &mut findings);
+                let lost_maps = recovery.find_lost_maps(&survey, map, &findings[0]).await?;
+                if lost_maps.is_some() {
+                    fork::renew(&survey, map, &mut findings[0]);
+                }
                 let must_leap = !recovery.done.contains(&GroupId::MAP);
                 fork::mark(
                     &survey,
@@ -192,7 +204,7 @@ impl Admin {
                     (fence.incarnation(), must_leap),
                     &mut findings,
                 );
-                let scene = Scene::new(&survey, map, &findings, &recovery.done);
+                let scene = Scene::new(&survey, map, &findings, &recovery.done, lost_maps);
                 if recovery.go_round(&scene, fence, is_late).await? {
                     return Ok(recovery.agreed);
                 }
@@ -227,6 +239,24 @@ impl Admin {
 }
 
 impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
+    /// A node may bring one at any time, so the map may have to leap again.
+    async fn find_lost_maps(
+        &mut self,
+        survey: &Survey,
+        map: &ClusterMap,
+        of_the_map: &Finding<'_>,
+    ) -> Result<Option<LostMaps>, RecoverError> {
+        if of_the_map.prognosis != Prognosis::Led {
+            return Ok(None);
+        }
+        let found = lost_maps::gather(&self.admin.links, survey, map).await;
+        if let Some(lost) = &found {
+            map.merged_with(lost).map_err(RecoverError::MapsConflict)?;
+            self.done.remove(&GroupId::MAP);
+        }
+        Ok(found)
+    }
+
     /// Returns whether the cluster serves again.
     async fn go_round(
         &mut self,
@@ -486,6 +516,7 @@ struct Scene<'a> {
     findings: &'a [Finding<'a>],
     /// The groups that could be forcibly recovered now, each with its survivor.
     last_copies: Vec<(&'a Finding<'a>, &'a NodeInfo)>,
+    lost_maps: Option<LostMaps>,
 }
 
 impl<'a> Scene<'a> {
@@ -495,12 +526,14 @@ impl<'a> Scene<'a> {
         map: &'a ClusterMap,
         findings: &'a [Finding<'a>],
         done: &BTreeSet<GroupId>,
+        lost_maps: Option<LostMaps>,
     ) -> Self {
         let mut scene = Self {
             survey,
             map,
             findings,
             last_copies: Vec::new(),
+            lost_maps,
         };
         let is_clear = |it: &Finding<'_>| it.prognosis != Prognosis::Unclear;
         let sees_shards = scene.is_map_led() && scene.shards().all(is_clear);
@@ -670,8 +703,12 @@ impl<'a> Scene<'a> {
                 self.commands_for_shard(shard, if has_kept_up { 0 } else { losses })?
             }
             None if finding.group == GroupId::MAP => {
-                self.survey.best_informed().is_none().then_some(())?;
-                (self.map).forced_recovery_commands(lost.clone(), admin.host.wall_clock())
+                // A version that is newer than a leader's is of another history.
+                let own = self.survey.of(survivor)?.replica(GroupId::MAP)?;
+                (own.role == multiraft::Role::Leader || self.survey.best_informed().is_none())
+                    .then_some(())?;
+                let (lost_maps, now) = (self.lost_maps.as_ref(), admin.host.wall_clock());
+                (self.map).forced_recovery_commands(lost.clone(), lost_maps, now)
             }
             None if self.has_heard_every_shard() => {
                 oracle::forced_recovery_commands(self.last_used(|_| true))

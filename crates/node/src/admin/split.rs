@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use base::{ShardId, Slot, SlotRange};
+use base::{NodeId, ShardId, Slot, SlotRange};
 use placement::messages::Divide;
-use placement::{ClusterMap, Role, Room, Standing, Survey, Unavailable};
+use placement::{ClusterMap, Role, Room, ShardInfo, Standing, Survey, Unavailable};
 
 use super::Admin;
 
@@ -41,6 +41,11 @@ pub enum SplitError {
     NoRoom(String),
     #[error("the cluster map has no leader\nhint: `ledgerline status` says what it waits for")]
     NoLeader,
+    #[error(
+        "no shard can split while most nodes of shard {0} are away\n\
+         hint: `ledgerline status` says what it waits for"
+    )]
+    ShardAway(ShardId),
     #[error("the split was called off, since a node that it needed is lost or draining")]
     CalledOff,
 }
@@ -55,6 +60,7 @@ impl Admin {
         let map = (survey.map.as_ref()).ok_or(SplitError::NoSuchShard(order.shard))?;
         let request = resolve(order, map)?;
         check_room(&request, map, &survey)?;
+        check_none_is_away(map, &survey)?;
         let answer = self.ask_leader(&survey.oracles, &request, Duration::ZERO);
         let child = answer.await.ok_or(SplitError::NoLeader)?;
         child.ok_or(SplitError::Refused(order.shard))
@@ -96,6 +102,23 @@ fn resolve(order: &SplitOrder, map: &ClusterMap) -> Result<Divide, SplitError> {
             false => order.onto.iter().map(find).collect::<Result<_, _>>()?,
         },
     })
+}
+
+/// If the oracles have gone on from old disks, a shard that is away may have a child with the next id.
+/// Two groups with one id could never both be served again. The balancer, too, waits for every shard.
+fn check_none_is_away(map: &ClusterMap, survey: &Survey) -> Result<(), SplitError> {
+    let has_started = |id: &NodeId| {
+        survey
+            .of(map.node(*id))
+            .is_some_and(|it| it.starting.is_none())
+    };
+    let is_away = |shard: &&ShardInfo| {
+        2 * shard.holders().filter(has_started).count() <= shard.holders().count()
+            && !survey.reports.values().any(|it| it.serves(shard.id))
+            && !base::planted!("split-while-a-shard-is-away")
+    };
+    let away = map.shards().iter().find(is_away);
+    away.map_or(Ok(()), |it| Err(SplitError::ShardAway(it.id)))
 }
 
 /// A child's rows are written anew. They must fit above each node's reserve, with those of the splits

@@ -291,7 +291,7 @@ fn recover_finds_where_two_histories_parted_though_many_primaries_have_led_since
         let copies = Copies::take(cluster, &[&ORACLES[..], &lost].concat()).await;
         for _ in 0..9 {
             for name in ORACLES {
-                // The balancer splits nothing meanwhile. A split is a story of its own, in `known_bugs`.
+                // The balancer splits nothing meanwhile. Splits have stories of their own, in `two_maps`.
                 let mut config = cluster.config(name);
                 config.settings.placement.calm = 100 * A_WHILE;
                 drop(cluster.launch(name, config));

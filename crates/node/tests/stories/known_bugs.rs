@@ -1,17 +1,13 @@
 //! Open bugs that `tests/known-bugs` cannot stage. Each story asserts the right behaviour, and is
 //! expected to fail.
 
-use base::ShardId;
 use node::Later;
 
 use crate::cluster::{A_WHILE, DATA, ORACLES, Recover, has_leaders, tell};
-use crate::cold_copies::{Copies, split};
-use crate::four_disks::{put_back_behind, read_no_half};
-use crate::last_copy::{RESOLVING, add_to_every_row, count, fill};
+use crate::last_copy::fill;
 use crate::lost_definitions::drop_a_table_before_a_recovery;
 use crate::oracles::{add_spare, remove};
 use crate::rot::{found_with_rows, in_shard};
-use crate::whole_books::fill_two_shards;
 
 /// See journal/bugs/ax-what-a-needless-leap-costs.md.
 #[test]
@@ -43,27 +39,6 @@ fn recover_brings_back_a_cluster_whose_oracles_have_all_lost_their_disks() {
         cluster.start(&ORACLES);
         cluster.sim.sleep(A_WHILE).await;
         (cluster.admin().go_back(|_| true).await).expect("the rows are out of reach");
-    });
-}
-
-/// See journal/bugs/hx-split-in-a-lost-history.md.
-#[test]
-#[should_panic(expected = "the histories stay apart")]
-fn recover_joins_two_histories_though_a_shard_split_in_the_lost_one() {
-    tell(async |cluster| {
-        let [lost, whole] = fill_two_shards(cluster).await;
-        cluster.sim.sleep(A_WHILE / 2).await;
-        count(cluster).await;
-        let copies = Copies::take(cluster, &[&ORACLES[..], &lost].concat()).await;
-        split(cluster, ShardId(1), whole[..].try_into().unwrap()).await;
-        add_to_every_row(cluster).await;
-        cluster.sim.sleep(RESOLVING).await;
-        cluster.crash(&["coordinator-1"]);
-        put_back_behind(cluster, &copies, &lost, &whole).await;
-        read_no_half(cluster).await;
-        cluster.settled().await;
-        (cluster.admin().go_back(|_| true).await).expect("the histories stay apart");
-        assert_eq!(count(cluster).await, [20, 20]);
     });
 }
 

@@ -27,6 +27,7 @@ mod rot;
 mod scale;
 mod serving;
 mod status;
+mod two_maps;
 mod versions;
 mod whole_books;
 mod year;

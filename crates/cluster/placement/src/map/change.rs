@@ -7,7 +7,7 @@ use base::{ClusterVersion, KeyId, NodeId, ShardId, SlotRange};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ClusterMap, Establishment, NodeInfo, Profile, Role, ShardInfo, Split, Stage, Standing,
+    ClusterMap, Establishment, LostMaps, NodeInfo, Profile, Role, ShardInfo, Split, Stage, Standing,
 };
 use crate::MAX_SHARDS;
 use crate::admission::Verdict;
@@ -73,6 +73,8 @@ pub(crate) enum Change {
     Establish,
     /// Every node that keeps data supports this cluster version.
     Upgrade(ClusterVersion),
+    /// Like `Restore`, for a map that has gone on apart from these. It needs cluster version 7.
+    Merge(LostMaps),
 }
 
 impl ClusterMap {
@@ -104,6 +106,7 @@ impl ClusterMap {
             Change::SeatOracles(replica_set) => self.seat_oracles(replica_set),
             Change::ReplaceOracle { evicted, spare } => self.replace_evicted_oracle(evicted, spare),
             Change::Restore(found) => self.restore(*found),
+            Change::Merge(lost) => self.merged_with(&lost).ok().map(|it| *self = it),
             Change::Identify(node, key) => self.identify(node, key),
             Change::Evict(node) => {
                 let evicted = self.stand(node, Standing::Active, Standing::Evicted);

@@ -3,39 +3,16 @@
 //! Every number that those changes may have used is skipped, so that none is used for two things. The
 //! skipped versions are remembered: a node that holds one knows that this map is not its successor.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use base::{NodeId, codec};
-use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Change, ClusterMap, Standing};
-use crate::Refusal;
+use super::{Change, ClusterMap, LostMaps, Standing};
 
 /// Far more versions than the last copy can have missed, of the map or of one shard's replica set.
 const VERSIONS_LEAPT: u64 = 1_000_000;
 /// The same for nodes that joined, and for children.
 const IDS_LEAPT: u32 = 10_000;
-/// More changes than a leader that has been deposed goes on to log.
-const MAX_LINEAGE: usize = 256;
-
-/// For each of the latest versions, a hash of all the changes that led to it. The last is this one's.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Lineage(VecDeque<u32>);
-
-impl Lineage {
-    pub fn after(&self, change: &Change) -> u32 {
-        xxh3_64(&codec::encode(&(self.0.back(), change))) as u32
-    }
-
-    pub fn push(&mut self, fingerprint: u32) {
-        if self.0.len() == MAX_LINEAGE {
-            self.0.pop_front();
-        }
-        self.0.push_back(fingerprint);
-    }
-}
 
 impl ClusterMap {
     /// What the last copy of the map must apply, given that this is the newest version to be found.
@@ -45,13 +22,18 @@ impl ClusterMap {
     pub fn forced_recovery_commands(
         &self,
         lost: impl Iterator<Item = NodeId>,
+        lost_maps: Option<&LostMaps>,
         wall_clock: Duration,
     ) -> Vec<Vec<u8>> {
         let (from, to) = (Standing::Active, Standing::Evicted);
         let evictions = lost.map(|node| Change::Stand { node, from, to });
         let skip = (!base::planted!("restore-to-a-rivals-version"))
             .then_some(Change::SkipTo(wall_clock.as_micros() as u64));
-        let changes = [Change::Restore(self.clone().into())].into_iter();
+        let restore = match lost_maps {
+            Some(it) => Change::Merge(it.clone()),
+            None => Change::Restore(self.clone().into()),
+        };
+        let changes = [restore].into_iter();
         changes
             .chain(skip)
             .chain(evictions)
@@ -66,15 +48,20 @@ impl ClusterMap {
                 true => self.adopt_oracle_membership(&found.oracle_membership()),
                 false => *self = found,
             }
-            let resumed = self.version.max(self.oracle_membership_version()) + VERSIONS_LEAPT;
-            self.skipped.push(self.version + 1..resumed);
-            self.version = resumed;
-            self.next_node.0 += IDS_LEAPT;
-            self.next_shard.0 += IDS_LEAPT;
-            // A group that has logged a replica set which this map never knew must come back to this one.
-            (self.shards.iter_mut()).for_each(|shard| shard.replica_set += VERSIONS_LEAPT);
-            self.revise_oracle_membership();
+            self.leap_past(self.version);
         })
+    }
+
+    /// Skips every number that can have been used by this map, or by one that had reached `version`.
+    pub(super) fn leap_past(&mut self, version: u64) {
+        let resumed = version.max(self.oracle_membership_version()) + VERSIONS_LEAPT;
+        self.skipped.push(self.version + 1..resumed);
+        self.version = resumed;
+        self.next_node.0 += IDS_LEAPT;
+        self.next_shard.0 += IDS_LEAPT;
+        // A group that has logged a replica set which this map never knew must come back to this one.
+        (self.shards.iter_mut()).for_each(|shard| shard.replica_set += VERSIONS_LEAPT);
+        self.revise_oracle_membership();
     }
 
     pub(super) fn skip_to(&mut self, version: u64) -> Option<()> {
@@ -88,20 +75,10 @@ impl ClusterMap {
         (count > self.skipped.len().min(254)).then(|| self.count_recoveries_to(count))
     }
 
-    fn count_recoveries_to(&mut self, count: usize) {
+    pub(super) fn count_recoveries_to(&mut self, count: usize) {
         while self.skipped.len() < count {
             self.count_recovery();
         }
-    }
-
-    /// A last copy applies its whole log. That may end in changes which never committed, and whose
-    /// numbers the other oracles then gave to changes of their own.
-    fn descends_from(&self, committed: &Self) -> bool {
-        let Some(distance) = self.version.checked_sub(committed.version) else {
-            return false;
-        };
-        let ancestor = self.lineage.0.iter().rev().nth(distance as usize);
-        ancestor.is_none_or(|it| Some(it) == committed.lineage.0.back())
     }
 
     /// Whoever is evicted may still run. So though no version is skipped, every node must be told, as
@@ -113,19 +90,6 @@ impl ClusterMap {
     /// The first version since a node was last given up, if one ever was.
     pub fn recovered_at(&self) -> Option<u64> {
         self.skipped.last().map(|versions| versions.end)
-    }
-
-    /// Checks that `node`, which has acted on the version `saved`, may go by this one. If this is not
-    /// that one's successor, it says nothing of replicas that only that one gave the node.
-    pub fn check_succeeds(&self, saved: &Self, node: NodeId) -> Result<(), Refusal> {
-        let is_lost = saved.version > self.version
-            || self.skipped.iter().any(|it| it.contains(&saved.version));
-        let mut held = saved.groups().filter(|it| it.is_held_by(node));
-        let is_kept = |id| self.group_of(id).is_some_and(|it| it.is_held_by(node));
-        match held.find(|it| is_lost && !is_kept(it.id)) {
-            Some(shard) => Err(Refusal::AheadOfTheMap(shard.id)),
-            None => Ok(()),
-        }
     }
 }
 

@@ -116,10 +116,9 @@ impl State {
         for &(node, version) in &behind {
             let (map_replica, id) = (self.clone(), node.id);
             audience.remove(&id);
-            let Some(steps) = edition.steps_since(version) else {
+            let Some(update) = edition.steps_for(node.role, version) else {
                 continue;
             };
-            let update = Update::Steps(steps);
             let answer = self.links.to(&node.address).call(&News { update }, TIMEOUT);
             self.host.spawn(async move {
                 if let Ok(version) = answer.await {

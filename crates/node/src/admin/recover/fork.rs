@@ -62,17 +62,22 @@ pub(super) fn mark(
         noted.is_some_and(|it| findings[1].term.0 < it.term.0 + TERMS_LEAPT),
     ];
     for (finding, _) in findings.iter_mut().zip(is_due).filter(|it| it.1) {
-        let leads = |it: &Report| {
-            (it.replica(finding.group))
-                .is_some_and(|it| it.role == multiraft::Role::Leader && it.term == finding.term)
-        };
-        if let Some(leader) = map
-            .nodes_of(Role::Oracle)
-            .find(|it| survey.of(it).is_some_and(leads))
-        {
-            finding.prognosis = Prognosis::LastCopy(leader.id);
-            finding.misses_commits = true;
-            finding.down.clear();
-        }
+        renew(survey, map, finding);
+    }
+}
+
+/// Makes a last copy of the leader of one of the oracles' groups.
+pub(super) fn renew(survey: &Survey, map: &ClusterMap, finding: &mut Finding<'_>) {
+    let leads = |it: &Report| {
+        (it.replica(finding.group))
+            .is_some_and(|it| it.role == multiraft::Role::Leader && it.term == finding.term)
+    };
+    if let Some(leader) = map
+        .nodes_of(Role::Oracle)
+        .find(|it| survey.of(it).is_some_and(leads))
+    {
+        finding.prognosis = Prognosis::LastCopy(leader.id);
+        finding.misses_commits = true;
+        finding.down.clear();
     }
 }

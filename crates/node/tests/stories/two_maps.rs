@@ -1,0 +1,236 @@
+//! The oracles go on from old disks, and so the cluster has two maps. Only data nodes have the lost one.
+
+use base::ShardId;
+use node::{SplitOrder, Spread};
+
+use crate::cluster::{A_WHILE, Cluster, ORACLES, Recover, tell, tell_catching};
+use crate::cold_copies::{Copies, split};
+use crate::four_disks::{put_back_behind, read_no_half};
+use crate::last_copy::{RESOLVING, add_to_every_row, count};
+use crate::whole_books::fill_two_shards;
+
+const NEWCOMERS: [&str; 3] = ["data-7", "data-8", "data-9"];
+
+/// Shard 0 is on the nodes `old`, which will go back with the oracles, and shard 1 on `whole`.
+struct Parting {
+    old: [&'static str; 3],
+    whole: [&'static str; 3],
+    copies: Copies,
+}
+
+impl Parting {
+    async fn begin(cluster: &Cluster<'_>) -> Self {
+        let [old, whole] = fill_two_shards(cluster).await;
+        cluster.sim.sleep(A_WHILE / 2).await;
+        count(cluster).await;
+        Self {
+            copies: Copies::take(cluster, &[&ORACLES[..], &old].concat()).await,
+            old: old.try_into().unwrap(),
+            whole: whole.try_into().unwrap(),
+        }
+    }
+
+    /// The old disks are put back after one more commit, while `whole` and `others` are down.
+    async fn go_on_without(&self, cluster: &Cluster<'_>, others: &[&str]) {
+        commit_once_more(cluster).await;
+        cluster.crash(&[&self.whole, others].concat());
+        self.copies.put_back(cluster).await;
+        assert!(cluster.settled().await.oracle.leader.is_some());
+    }
+}
+
+async fn commit_once_more(cluster: &Cluster<'_>) {
+    add_to_every_row(cluster).await;
+    cluster.sim.sleep(RESOLVING).await;
+    cluster.crash(&["coordinator-1"]);
+}
+
+/// Takes the oracles' map past the version of the lost one, and uses up the next ids of nodes.
+async fn admit_coordinators(cluster: &Cluster<'_>) {
+    for name in (10..30).map(|number| format!("coordinator-{number}")) {
+        cluster.launch(&name, cluster.config(&name)).await.unwrap();
+        cluster.crash(&[&name]);
+    }
+}
+
+fn assert_kept(cluster: &Cluster<'_>, shard: ShardId, holders: [&str; 3]) {
+    for name in holders {
+        let groups = cluster.machine(name).disk().log.groups();
+        assert!(groups.contains(&shard.into()), "{name} erased the child");
+    }
+}
+
+/// The rows are as they were at the parting, take writes, and outlive a restart.
+async fn assert_serves(cluster: &Cluster<'_>, holders: &[&str]) {
+    assert_eq!(count(cluster).await, [20, 20]);
+    add_to_every_row(cluster).await;
+    cluster.settled().await;
+    cluster.start(&[&ORACLES, holders].concat());
+    cluster.settled().await;
+    assert_eq!(count(cluster).await, [20, 40]);
+}
+
+#[test]
+fn recover_joins_two_histories_though_a_shard_split_in_the_lost_one() {
+    tell_catching(&["leave-a-lost-split-uncharted"], async |cluster| {
+        let Parting { old, whole, copies } = Parting::begin(cluster).await;
+        split(cluster, ShardId(1), whole).await;
+        commit_once_more(cluster).await;
+        put_back_behind(cluster, &copies, &old, &whole).await;
+        read_no_half(cluster).await;
+        cluster.settled().await;
+        cluster.admin().go_back(|_| true).await.unwrap();
+        assert_serves(cluster, &whole).await;
+    });
+}
+
+#[test]
+fn a_map_with_a_higher_version_that_never_knew_a_child_erases_none() {
+    tell_catching(&["go-by-the-maps-version"], async |cluster| {
+        let parting = Parting::begin(cluster).await;
+        let child = split(cluster, ShardId(1), parting.whole).await;
+        split(cluster, child, parting.whole).await;
+        parting.go_on_without(cluster, &[]).await;
+        admit_coordinators(cluster).await;
+        cluster.start(&parting.whole);
+        cluster.settled().await;
+        let outcome = cluster.admin().go_back(|_| true).await;
+        assert_kept(cluster, child, parting.whole);
+        outcome.unwrap();
+        assert_serves(cluster, &parting.whole).await;
+    });
+}
+
+#[test]
+fn a_childs_number_is_not_given_again_while_its_rows_are_away() {
+    tell_catching(&["split-while-a-shard-is-away"], async |cluster| {
+        let parting = Parting::begin(cluster).await;
+        let child = split(cluster, ShardId(1), parting.whole).await;
+        parting.go_on_without(cluster, &[]).await;
+        let (shard, at, onto) = (ShardId(0), None, Vec::new());
+        let _refused = cluster.admin().split(&SplitOrder { shard, at, onto }).await;
+        admit_coordinators(cluster).await;
+        cluster.start(&parting.whole);
+        cluster.settled().await;
+        let outcome = cluster.admin().go_back(|_| true).await;
+        assert_kept(cluster, child, parting.whole);
+        outcome.unwrap();
+        assert_serves(cluster, &parting.whole).await;
+    });
+}
+
+#[test]
+fn a_child_gives_way_if_its_parent_went_back_with_the_oracles() {
+    tell(async |cluster| {
+        let parting = Parting::begin(cluster).await;
+        let child = split(cluster, ShardId(0), parting.whole).await;
+        parting.go_on_without(cluster, &[]).await;
+        cluster.start(&parting.whole);
+        cluster.settled().await;
+        assert_kept(cluster, child, parting.whole);
+        cluster.admin().go_back(|_| true).await.unwrap();
+        assert_serves(cluster, &parting.whole).await;
+    });
+}
+
+#[test]
+fn a_split_that_was_under_way_in_the_lost_history_strands_no_rows() {
+    tell(async |cluster| {
+        let parting = Parting::begin(cluster).await;
+        commit_once_more(cluster).await;
+        let (shard, at, onto) = (ShardId(1), None, Vec::new());
+        let order = SplitOrder { shard, at, onto };
+        cluster.admin().split(&order).await.unwrap();
+        (cluster
+            .sim
+            .sleep(RESOLVING / 20 * cluster.sim.seed() as u32))
+        .await;
+        cluster.crash(&parting.whole);
+        parting.copies.put_back(cluster).await;
+        cluster.settled().await;
+        cluster.start(&parting.whole);
+        cluster.settled().await;
+        cluster.admin().go_back(|_| true).await.unwrap();
+        assert_serves(cluster, &parting.whole).await;
+    });
+}
+
+async fn admit_newcomers(cluster: &Cluster<'_>) {
+    for name in NEWCOMERS {
+        cluster.launch(name, cluster.config(name)).await.unwrap();
+    }
+}
+
+/// The newcomers are refused until a first run has put them back on the map.
+async fn recover_with_the_newcomers(cluster: &Cluster<'_>, parting: &Parting) {
+    parting.go_on_without(cluster, &NEWCOMERS).await;
+    admit_coordinators(cluster).await;
+    cluster.start(&parting.whole);
+    cluster.settled().await;
+    let admin = cluster.admin();
+    admin.go_back(|it| it.evicted.is_empty()).await.unwrap_err();
+    cluster.start(&NEWCOMERS);
+    cluster.settled().await;
+    admin.go_back(|it| it.evicted.is_empty()).await.unwrap();
+    assert_serves(cluster, &[parting.whole, NEWCOMERS].concat()).await;
+}
+
+#[test]
+fn a_child_may_be_on_nodes_that_joined_in_the_lost_history() {
+    tell(async |cluster| {
+        let parting = Parting::begin(cluster).await;
+        admit_newcomers(cluster).await;
+        split(cluster, ShardId(1), NEWCOMERS).await;
+        recover_with_the_newcomers(cluster, &parting).await;
+    });
+}
+
+#[test]
+fn so_may_a_shard_have_moved_to_them() {
+    tell(async |cluster| {
+        let parting = Parting::begin(cluster).await;
+        admit_newcomers(cluster).await;
+        for name in parting.whole {
+            let drain = cluster.admin().drain(name, Spread::Keep).await.unwrap();
+            drain.finish(|_| {}).await.unwrap();
+        }
+        recover_with_the_newcomers(cluster, &parting).await;
+    });
+}
+
+/// Nothing commits in the lost history, so only its map tells it from the other.
+async fn lose_only_a_split(cluster: &Cluster<'_>, is_overtaken: bool) {
+    let [old, whole] = fill_two_shards(cluster).await;
+    cluster.crash(&["coordinator-1"]);
+    cluster.sim.sleep(A_WHILE / 2).await;
+    let copies = Copies::of_running(cluster, &[&ORACLES[..], &old].concat());
+    let child = split(cluster, ShardId(1), whole[..].try_into().unwrap()).await;
+    let others = Vec::from_iter(ORACLES.iter().chain(&old).map(|it| cluster.machine(it)));
+    for name in &whole {
+        (cluster.sim.network()).isolate(&cluster.machine(name), &others);
+    }
+    copies.put_back(cluster).await;
+    cluster.settled().await;
+    if is_overtaken {
+        admit_coordinators(cluster).await;
+    }
+    cluster.sim.network().heal();
+    let mut shards = cluster.settled().await.shards.into_iter();
+    let why = shards.find(|it| it.id.0 == 1).unwrap().group.waiting;
+    assert!(why.expect("it waits").contains("`ledgerline recover`"));
+    cluster.admin().go_back(|_| true).await.unwrap();
+    assert!((cluster.settled().await.shards.iter()).any(|it| it.id == child));
+    assert_serves(cluster, &whole).await;
+}
+
+#[test]
+fn a_running_node_applies_no_change_of_the_other_map_to_its_own() {
+    tell_catching(&["apply-steps-to-any-map"], async |cluster| {
+        lose_only_a_split(cluster, true).await;
+    });
+}
+
+#[test]
+fn nor_does_it_stay_ahead_of_the_oracles_unnoticed() {
+    tell(async |cluster| lose_only_a_split(cluster, false).await);
+}

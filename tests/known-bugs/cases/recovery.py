@@ -261,3 +261,50 @@ def a_restore_that_recover_discarded_can_be_run_again(db):
         must(db.command("restore", "--from", place))
     must(db.command("restore", "--from", place))
     expect(insist(db, "SELECT count(*) FROM t") == [(1000,)], "rows are missing")
+
+
+@case("wrong", control=False, data_nodes=5, coordinators=1)
+def a_restore_takes_no_sequence_from_one_that_recover_discarded(db):
+    """A rollback spares a counter, whose row would override the position in the second backup."""
+    first, second = db.folder.parent / "first", db.folder.parent / "second"
+    with another_cluster(db) as old:
+        sql(old, "CREATE TABLE invoices (number serial, customer int)")
+        must(old.command("backup", "--to", first))
+        sql(old, "INSERT INTO invoices (customer) SELECT generate_series(1, 5000)")
+        must(old.command("backup", "--to", second))
+    with discarded(db):
+        must(db.command("restore", "--from", first))
+        issue(db, "invoices")
+    done = db.command("restore", "--from", second)
+    if "of an earlier restore" not in done.stderr:
+        must(done)
+        numbers = issue(db, "invoices")
+        expect(numbers[0] > 5000, f"the restored invoices go up to 5000, and the next are {numbers}")
+
+
+@case("wrong", control=False, data_nodes=5, coordinators=1)
+def a_restore_takes_no_rows_from_one_whose_claim_was_lost(db):
+    """The first is killed, and `--keep-later` takes back only the shard of its claim."""
+    small, large = db.folder.parent / "small", db.folder.parent / "large"
+    with another_cluster(db) as old:
+        sql(old, "CREATE TABLE payments (id int PRIMARY KEY, note text)")
+        must(old.command("backup", "--to", small))
+        for lot in range(1, 13):
+            sql(old, f"INSERT INTO payments SELECT generate_series({lot}00000, {lot}09999), repeat('x', 1000)")
+        must(old.command("backup", "--to", large))
+
+    def megabytes():
+        return int(subprocess.run(["du", "-sm", db.folder / "data-1"], capture_output=True, check=False).stdout.split()[0])
+
+    with missed_by(db, "data-3", lost=["data-4", "data-5"]):
+        empty = megabytes()
+        restore = subprocess.Popen([db.binary, "restore", "--dir", db.folder, "--from", large], stdout=subprocess.DEVNULL)
+        until(lambda: megabytes() > empty + 60 or restore.poll() is not None, 60, 0.01)
+        restore.kill()
+        restore.wait()
+    must(db.command("recover", "--yes", "--keep-later"))
+    done = db.command("restore", "--from", small)
+    if "is not fresh" not in done.stderr:
+        must(done)
+        found = insist(db, "SELECT count(*) FROM payments")
+        expect(found == [(0,)], f"the backup has no payments, and the cluster has {found}")

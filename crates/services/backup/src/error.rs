@@ -59,6 +59,11 @@ pub enum Error {
     )]
     NotFresh,
     #[error(
+        "the cluster is not fresh: a forced recovery has left it rows or sequences of an earlier restore\n\
+         hint: found a new cluster"
+    )]
+    LeftByARecovery,
+    #[error(
         "the cluster has part of another backup, or of a later moment\n\
          hint: run the restore that was interrupted again, or found a new cluster"
     )]

@@ -61,6 +61,16 @@ impl Coordinator {
         Ok(row.and_then(|it| it.given).map(|[lowest, _]| lowest))
     }
 
+    /// Whether the oracle has any draw or jump of it on record.
+    pub async fn has_been_used(&self, counter: &Counter) -> Result<bool, TxnError> {
+        Ok(self
+            .0
+            .oracle
+            .latest_draw(&counter.key, None)
+            .await?
+            .is_some())
+    }
+
     pub async fn set_position(&self, counter: Counter, to: Position) -> Result<(), TxnError> {
         let now = self.0.oracle.now().await?;
         let motion = Motion::Jump(to, now.timestamp);

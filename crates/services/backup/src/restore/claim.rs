@@ -46,7 +46,8 @@ impl<'a> Claim<'a> {
             let mut txn = coordinator.begin().await?;
             let (backup, moment) = (contents.manifest.rows.name, contents.moment);
             let past_the_backup = (contents.last_oid / OID_GAP + 2).saturating_mul(OID_GAP);
-            let first_oid = match lock(&mut txn, Mode::Update).await? {
+            let earlier = lock(&mut txn, Mode::Update).await?;
+            let first_oid = match earlier {
                 Some(it) if it.is_finished => return Err(Error::Restored),
                 Some(it)
                     if it.backup == backup
@@ -60,6 +61,8 @@ impl<'a> Claim<'a> {
                 None => return Err(Error::NotFresh),
             };
             check_nothing_is_defined(job).await?;
+            job.check_nothing_is_left(&contents.image, earlier.is_some())
+                .await?;
             let record = Record {
                 backup,
                 moment,

@@ -7,6 +7,7 @@
 //! 4. One transaction writes the catalog.
 
 mod claim;
+mod leftovers;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;

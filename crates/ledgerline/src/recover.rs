@@ -12,7 +12,7 @@ use crate::output::{counted, say};
 
 const STOPS: &str = "\
 The cluster will serve nobody until this has finished, and its oracles and data nodes will restart.
-If the last copies have kept up, no commit is lost. If not, this will say what is, and ask again.
+If the last copies have kept up, no commit is lost. If one is seen to be behind, this will say what is, and ask again.
 This also gives your word that no running node's disk is an old copy.";
 const UNKNOWN_RISK: &str = "\
 If a last copy lacks commits, every commit since it fell behind will be discarded, at every shard.
@@ -27,7 +27,8 @@ A last copy lacks commits. With --keep-later they are lost from that copy, and m
 shards: a transfer may have paid and not been received, and an index may disagree with its table.
 Afterwards, check whatever must hold across rows.";
 const ORACLE_LOSSES: &str = "\
-Timestamps will go on a minute above the latest that any shard has used.";
+Timestamps will go on a minute above the latest that any shard has used.
+Commits that only lost nodes had may be gone without a trace.";
 const MAP_LOSSES: &str = "\
 The map will be the newest that any running node has, in memory or on its disk.";
 
@@ -80,7 +81,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             "another run has ended this recovery: {}",
             describe_past(loss, &path)
         ))?,
-        None => say("no last copy was behind, so no commit is lost")?,
+        None if done.is_overtaken => {
+            say("another run has ended this recovery, and discarded nothing")?
+        }
+        None => say(describe_no_known_loss(done.unproven_after))?,
         Some(Loss::After(cut)) => say(format!(
             "the cluster is as it was at {}; {} since then are in {}",
             time(cut),
@@ -97,6 +101,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         "recovered {groups}, each with too few copies\n\
          hint: now start a node in place of each that was lost, under a new name and address"
     ))
+}
+
+fn describe_no_known_loss(unproven_after: Option<Timestamp>) -> String {
+    match unproven_after {
+        None => "no last copy was behind, so no commit is lost".into(),
+        Some(moment) => format!(
+            "nothing was discarded, but with the oracles lost too, nothing shows that the last copies had kept up\n\
+             any commit after {} may be lost: check your own records from then on",
+            time(moment)
+        ),
+    }
 }
 
 fn describe_past(loss: Loss, path: &Path) -> String {

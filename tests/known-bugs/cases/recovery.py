@@ -308,3 +308,18 @@ def a_restore_takes_no_rows_from_one_whose_claim_was_lost(db):
         must(done)
         found = insist(db, "SELECT count(*) FROM payments")
         expect(found == [(0,)], f"the backup has no payments, and the cluster has {found}")
+
+
+@case("promise", control=False, coordinators=1)
+def recover_says_that_no_commit_is_lost_only_if_it_knows(db):
+    """The last oracle and the last data node fall behind together, so neither can show the other to be."""
+    sql(db, "CREATE TABLE payments (id int PRIMARY KEY)")
+    time.sleep(3)
+    db.kill("oracle-3", "data-3")
+    insist(db, "INSERT INTO payments VALUES (1) ON CONFLICT DO NOTHING")
+    db.kill("oracle-1", "data-1", "oracle-2", "data-2")
+    for name in ["oracle-3", "data-3"]:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            db.command("local", "restart", name, timeout=4)
+    said = must(db.command("recover", "--yes"))
+    expect("so no commit is lost" not in said, "recover says that no commit is lost")

@@ -53,6 +53,8 @@ pub struct RecoveryPlan {
     pub changes: usize,
     /// About how far the cluster will go back if a last copy is behind. `None` while some shard cannot be seen.
     pub likely_cut: Option<Timestamp>,
+    /// With no known `loss`: the oracles were lost too, so commits after this may be gone without a trace.
+    pub unproven_after: Option<Timestamp>,
     /// Some shards have commits that the oracles have lost, so the cluster must go back.
     pub has_forked: bool,
     /// Another run ended the recovery, and `loss` is what that one chose.
@@ -426,6 +428,9 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
         let Ok(now) = now else {
             return Ok(false);
         };
+        if let Judgement::Whole = judgement {
+            self.agreed.unproven_after = scene.unproven_after(fence.incarnation());
+        }
         fence.lift(scene.survey, judgement, now.timestamp);
         self.admin.reopen(fence, &scene.lost_groups()).await?;
         Ok(true)
@@ -482,6 +487,7 @@ impl RecoveryPlan {
             likely_cut,
             has_forked,
             is_overtaken: _,
+            unproven_after: _,
         } = news;
         self.likely_cut = likely_cut.or(self.likely_cut);
         if loss.is_some() {

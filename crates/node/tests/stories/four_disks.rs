@@ -8,10 +8,10 @@ use rpc::{Label, Method};
 use simhost::Fate;
 use workload::connection::{Connection, Login};
 
-use crate::cluster::{A_WHILE, Cluster, ORACLES, Recover, integers, tell, tell_catching};
+use crate::cluster::{A_WHILE, Cluster, ORACLES, Recover, everyone, integers, tell, tell_catching};
 use crate::cold_copies::Copies;
-use crate::last_copy::{RESOLVING, add_to_every_row, count};
-use crate::whole_books::{fill_two_shards, run};
+use crate::last_copy::{RESOLVING, add_to_every_row, count, fill, recover};
+use crate::whole_books::{fill_two_shards, now, run};
 
 /// The third oracle and the third of `lost` miss a commit, and the power fails as soon as it is finished.
 async fn miss_a_commit(cluster: &Cluster<'_>, lost: &[&str], whole: &[&str]) {
@@ -304,5 +304,22 @@ fn recover_finds_where_two_histories_parted_though_many_primaries_have_led_since
         put_back_behind(cluster, &copies, &lost, &whole).await;
         assert_shut_out(cluster).await;
         go_back(cluster).await;
+    });
+}
+
+#[test]
+fn recover_does_not_call_a_copy_whole_if_the_only_oracle_fell_behind_with_it() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cluster.sim.sleep(RESOLVING).await;
+        cluster.crash(&["oracle-3", "data-3"]);
+        cluster.sim.sleep(RESOLVING).await;
+        add_to_every_row(cluster).await;
+        let lost_by = now(cluster).await;
+        cluster.crash(&everyone());
+        cluster.start(&["oracle-3", "data-3"]);
+        let plan = recover(cluster).await;
+        assert_eq!((plan.loss, count(cluster).await), (None, [20, 20]));
+        assert!(plan.unproven_after.is_some_and(|it| it < lost_by));
     });
 }

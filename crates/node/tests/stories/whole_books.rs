@@ -22,7 +22,7 @@ async fn integer(cluster: &Cluster<'_>, sql: &str) -> i64 {
     integers::<1>(&mut cluster.connect().await, sql).await[0]
 }
 
-async fn now(cluster: &Cluster<'_>) -> Timestamp {
+pub async fn now(cluster: &Cluster<'_>) -> Timestamp {
     Timestamp(integer(cluster, "SELECT ledgerline.now()").await as u64)
 }
 

@@ -149,7 +149,8 @@ impl Scene<'_> {
             cut => cut?,
         };
         let unwritten = |error: io::Error| RecoverError::Unwritten(error.to_string());
-        (archive.begin(cut, whole_through(incarnation, &behind, &reports))).map_err(unwritten)?;
+        let whole_through = whole_through(incarnation, &behind, &reports);
+        (archive.begin(cut, whole_through.unwrap_or(Timestamp(u64::MAX)))).map_err(unwritten)?;
         let Some(changes) = (export(fence, &shards, cut, *archive).await).map_err(unwritten)?
         else {
             return Ok(Judgement::Pending);
@@ -164,6 +165,15 @@ impl Scene<'_> {
             Ok(()) => Judgement::GoBack(Gap { cut, resumed }),
             Err(_) => Judgement::Pending,
         })
+    }
+
+    /// If no copy is known to be behind: the last moment up to which that is proof, unless it is for all.
+    pub(super) fn unproven_after(&self, incarnation: &Incarnation) -> Option<Timestamp> {
+        incarnation.last_copies.get(&GroupId::ORACLE)?;
+        let served = leaders(self.survey)
+            .map(|it| it.1)
+            .filter(|it| it.slots.is_some());
+        whole_through(incarnation, &BTreeMap::new(), &Vec::from_iter(served))
     }
 
     /// The moment at which the best copy of every shard is whole.
@@ -255,12 +265,12 @@ fn whole_at(incarnation: &Incarnation, copy: &ShardReport) -> Timestamp {
     gap.map_or(resolved, |gap| gap.cut.min(resolved))
 }
 
-/// The last commit of which the shards are known to have stored every change.
+/// The last commit of which the shards are known to have stored every change, unless that is so of all.
 fn whole_through(
     incarnation: &Incarnation,
     behind: &BTreeMap<GroupId, Position>,
     shards: &[&ShardReport],
-) -> Timestamp {
+) -> Option<Timestamp> {
     // Only an oracle that has lost nothing can show that a last copy has all of its commits.
     let doubted = match incarnation.last_copies.contains_key(&GroupId::ORACLE) {
         true => &incarnation.last_copies,
@@ -271,7 +281,7 @@ fn whole_through(
     let ends = partial
         .map(|it| whole_at(incarnation, it))
         .chain(incarnation.fork());
-    ends.min().unwrap_or(Timestamp(u64::MAX))
+    ends.min()
 }
 
 /// The latest moment at which every slot is whole.

@@ -153,6 +153,8 @@ struct Recovery<'a, Confirm> {
     done: BTreeSet<GroupId>,
     /// Those that had leaders, when the cluster was last judged.
     slots_seen: Option<Vec<base::SlotRange>>,
+    /// The last moment of which every shard then had every commit.
+    whole_at: Option<Timestamp>,
     deadline: Instant,
 }
 
@@ -179,6 +181,7 @@ impl Admin {
             began_in: None,
             done: BTreeSet::new(),
             slots_seen: None,
+            whole_at: None,
             deadline: self.host.now() + RECOVERY_TIMEOUT,
         };
         let (mut fence, mut overlaps) = (None, Overlaps::default());
@@ -208,6 +211,9 @@ impl Admin {
                 );
                 let scene = Scene::new(&survey, map, &findings, &recovery.done, lost_maps);
                 if recovery.go_round(&scene, fence, is_late).await? {
+                    if recovery.agreed.loss == Some(Loss::InPart) {
+                        self.reclaim_dropped_storage(recovery.whole_at).await;
+                    }
                     return Ok(recovery.agreed);
                 }
             }
@@ -215,6 +221,23 @@ impl Admin {
                 return Err(VouchError::StillWaiting(what_waits(&survey)).into());
             }
             self.rest(began, PAUSE).await;
+        }
+    }
+
+    /// Only space is at stake, so the recovery has succeeded whatever comes of this.
+    async fn reclaim_dropped_storage(&self, whole_at: Option<Timestamp>) {
+        let reclaim = async {
+            let coordinator = self.access().await.ok()?.coordinator;
+            while (engine::reclaim_dropped_storage(&coordinator, whole_at).await).is_err() {
+                self.host.sleep(PAUSE).await;
+            }
+            Some(())
+        };
+        if !matches!(
+            self.host.timeout(RECOVERY_TIMEOUT, Box::pin(reclaim)).await,
+            Ok(Some(()))
+        ) {
+            tracing::warn!("tables that were dropped just before this recovery keep their space");
         }
     }
 
@@ -431,6 +454,7 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
         if let Judgement::Whole = judgement {
             self.agreed.unproven_after = scene.unproven_after(fence.incarnation());
         }
+        self.whole_at = scene.likely_cut(fence.incarnation());
         fence.lift(scene.survey, judgement, now.timestamp);
         self.admin.reopen(fence, &scene.lost_groups()).await?;
         Ok(true)

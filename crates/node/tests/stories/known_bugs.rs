@@ -1,20 +1,10 @@
 //! Open bugs that `tests/known-bugs` cannot stage. Each story asserts the right behaviour, and is
 //! expected to fail.
 
-use node::Later;
-
 use crate::cluster::{A_WHILE, DATA, ORACLES, Recover, has_leaders, tell};
 use crate::last_copy::fill;
-use crate::lost_definitions::drop_a_table_before_a_recovery;
 use crate::oracles::{add_spare, remove};
 use crate::rot::{found_with_rows, in_shard};
-
-/// See journal/bugs/ax-what-a-needless-leap-costs.md.
-#[test]
-#[should_panic(expected = "the table kept its space")]
-fn a_table_that_was_dropped_before_a_recovery_that_keeps_later_commits_gives_up_its_space() {
-    tell(async |cluster| drop_a_table_before_a_recovery(cluster, Later::Keep).await);
-}
 
 /// See journal/bugs/hx-losses-that-remain.md.
 #[test]

@@ -339,7 +339,7 @@ fn nodes_with_rows(cluster: &Cluster<'_>) -> usize {
     machines.filter(has_rows).count()
 }
 
-pub async fn drop_a_table_before_a_recovery(cluster: &Cluster<'_>, later: Later<'_>) {
+async fn drop_a_table_before_a_recovery(cluster: &Cluster<'_>, later: Later<'_>) {
     let mut connection = fill(cluster).await;
     run(&mut connection, "DROP TABLE t").await;
     let lost = run(&mut connection, "CREATE TABLE u (id int PRIMARY KEY)");
@@ -366,5 +366,26 @@ fn a_table_whose_drop_is_discarded_keeps_its_rows() {
         recover(cluster).await;
         cluster.sim.sleep(12 * RETENTION).await;
         assert_eq!(integers(&mut cluster.connect().await, COUNT).await, [100]);
+    });
+}
+
+#[test]
+fn a_table_that_was_dropped_before_a_recovery_that_keeps_later_commits_gives_up_its_space() {
+    tell(async |cluster| drop_a_table_before_a_recovery(cluster, Later::Keep).await);
+}
+
+#[test]
+fn so_does_one_whose_table_tombstone_that_recovery_has_lost() {
+    tell(async |cluster| {
+        let mut connection = fill(cluster).await;
+        lose_two_copies(cluster, ShardId(0), async {
+            run(&mut connection, "DROP TABLE t").await;
+            cluster.sim.sleep(RESOLVING).await;
+        })
+        .await;
+        recover_keeping_later(cluster).await;
+        assert!(nodes_with_rows(cluster) > 0);
+        cluster.sim.sleep(12 * RETENTION).await;
+        assert_eq!(nodes_with_rows(cluster), 0, "the table kept its space");
     });
 }

@@ -41,7 +41,7 @@ mod template_check;
 mod track_record;
 mod variables;
 
-pub use self::catalog::{Image, Shield};
+pub use self::catalog::{Image, Shield, reclaim_dropped_storage};
 pub use ::catalog::POSTGRES_VERSION;
 pub use ::catalog::{Role, Verifier};
 pub use binder::{Description, ResultColumn};

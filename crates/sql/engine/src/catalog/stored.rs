@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Failure;
 
 const REVISION_COLUMN: usize = 1;
-const DEFINITION_COLUMN: usize = 2;
+pub const DEFINITION_COLUMN: usize = 2;
 pub const CLUSTER: Oid = Oid(0);
 const MAX_DEFINITION_BYTES: usize = 1 << 20;
 
@@ -242,7 +242,11 @@ pub fn revision(row: &[u8]) -> Result<i64, SqlError> {
 }
 
 pub fn decode<T: DeserializeOwned>(row: &[u8]) -> Result<Option<T>, SqlError> {
-    serde_json::from_str(&row.column(DEFINITION_COLUMN)?.to_string()).map_err(damaged)
+    parse(&row.column(DEFINITION_COLUMN)?)
+}
+
+pub fn parse<T: DeserializeOwned>(definition: &Value) -> Result<Option<T>, SqlError> {
+    serde_json::from_str(&definition.to_string()).map_err(damaged)
 }
 
 pub fn oid(value: &Value) -> Result<Oid, SqlError> {

@@ -8,7 +8,7 @@
 //! After `recover --keep-later`, a shard may have lost a drop whose table tombstone another has kept, and
 //! the table is then in use again. So a table tombstone from before such a recovery is *void*. Any other
 //! recovery keeps a drop whole, or discards it whole. One that bears no time is void after every recovery,
-//! which shows as a leap of the epoch.
+//! which shows as a leap of the epoch. The command writes it anew if the catalog shows that the drop stands.
 
 use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;

@@ -41,6 +41,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Found => Bodies::message::<Found>(),
         Method::LayOut => Bodies::request::<map::LayOut>(),
         Method::Join => placement::fuzz::JOIN,
+        Method::ForwardedJoin => placement::fuzz::FORWARDED_JOIN,
         Method::Report => Bodies::request::<map::AskReport>(),
         Method::View => placement::fuzz::VIEW,
         Method::Vouch => Bodies::request::<map::Vouch>(),

@@ -4,6 +4,7 @@
 
 mod broadcast;
 mod door;
+mod forward;
 mod leader;
 mod machine;
 mod roll;
@@ -20,16 +21,18 @@ use rpc::{Links, Server};
 
 use self::broadcast::Audience;
 use self::door::Door;
+use self::forward::Arrival;
+pub(crate) use self::forward::ForwardedJoin;
 use self::leader::Leader;
 use self::machine::Machine;
 use self::roll::Roll;
 use crate::edition::Edition;
 use crate::map::MAX_WITNESSES;
 use crate::messages::{
-    AskView, Divide, Heartbeat, HeartbeatReply, Join, JoinReply, LayOut, Setback, Stand, Upgrade,
-    View,
+    AskReport, AskView, Divide, Heartbeat, HeartbeatReply, Join, JoinReply, LayOut, Setback, Stand,
+    TIMEOUT, Upgrade, View,
 };
-use crate::{ClusterMap, OracleMembership, Report, Reporter, Role, Settings, Standing};
+use crate::{ClusterMap, OracleMembership, Refusal, Report, Reporter, Role, Settings, Standing};
 
 /// The pause between looks at whether every group has started. Each reads every report.
 const ESTABLISH_PAUSE: Duration = Duration::from_millis(50);
@@ -84,6 +87,13 @@ impl MapReplica {
         let this = state.clone();
         server.on_request(move |join: Join, responder| {
             let reply = this.clone().join(join, responder.caller_key());
+            (this.host).spawn(async move { responder.reply(&reply.await) });
+        });
+        let this = state.clone();
+        server.on_request(move |request, responder| {
+            let reply = this
+                .clone()
+                .admit_forwarded(request, responder.caller_key());
             (this.host).spawn(async move { responder.reply(&reply.await) });
         });
         let this = state.clone();
@@ -189,7 +199,10 @@ impl State {
     }
 
     async fn join(self: Rc<Self>, join: Join, key: Option<KeyId>) -> JoinReply {
-        let outcome = async { self.leader()?.admit(&join, key).await }.await;
+        let outcome = match self.leader() {
+            Ok(leader) => leader.admit(&join, key, Arrival::Direct).await,
+            Err(_) => self.forward(&join, key).await,
+        };
         // An oracle that is a member has come only to show its key. It sends no heartbeats.
         let is_followed = join.report.profile.role != Role::Oracle || join.membership.is_none();
         if is_followed && !matches!(outcome, Err(Setback::Refused(_))) {
@@ -202,6 +215,17 @@ impl State {
             oracles: self.oracles.borrow().clone(),
             spacing: self.roll.borrow().spacing(),
             outcome,
+        }
+    }
+
+    /// Checks that an applicant's address leads to that very process, and not to a namesake.
+    async fn call_back(&self, applicant: &Report) -> Result<(), Setback> {
+        let address = &applicant.profile.address;
+        let link = self.links.to(address);
+        match link.call(&AskReport, TIMEOUT).await {
+            Ok(found) if found.boot == applicant.boot => Ok(()),
+            Ok(found) => Err(Refusal::taken(&applicant.profile, found.profile).into()),
+            Err(_) => Err(Setback::Unreachable(address.clone())),
         }
     }
 

@@ -19,7 +19,7 @@ pub const TIMEOUT: Duration = Duration::from_millis(600);
 pub(crate) const JOIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Asks the map's leader for a place in the cluster.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Join {
     pub report: Report,
     pub membership: Option<Membership>,

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use node::{NodeState, Refusal, StartError};
 
-use crate::cluster::{ORACLES, everyone, node, tell};
+use crate::cluster::{A_WHILE, ORACLES, everyone, node, tell};
 
 #[test]
 fn a_whole_cluster_restarts_as_it_was() {
@@ -138,5 +138,20 @@ fn a_leader_of_the_map_that_is_cut_off_lets_nobody_back_in() {
 
         network.heal();
         cluster.healthy().await;
+    });
+}
+
+#[test]
+fn a_node_starts_while_its_link_to_the_maps_leader_is_cut() {
+    tell(async |cluster| {
+        cluster.found().await;
+        let leader = cluster.settled().await.map.leader.unwrap();
+        for name in ["data-1", "data-4", "coordinator-2"] {
+            (cluster.sim.network()).cut(&cluster.machine(name), &cluster.machine(&leader));
+            let start = cluster.launch(name, cluster.config(name));
+            let start = cluster.sim.host().timeout(A_WHILE, start).await;
+            start.expect("it waits to join").unwrap();
+            cluster.sim.network().heal();
+        }
     });
 }

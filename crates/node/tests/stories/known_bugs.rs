@@ -59,19 +59,6 @@ fn a_node_restarts_just_as_another_dies() {
 }
 
 #[test]
-#[should_panic(expected = "it waits to join")]
-fn a_node_starts_while_its_link_to_the_maps_leader_is_cut() {
-    tell(async |cluster| {
-        cluster.found().await;
-        let leader = cluster.settled().await.map.leader.unwrap();
-        (cluster.sim.network()).cut(&cluster.machine("data-1"), &cluster.machine(&leader));
-        let start = cluster.launch("data-1", cluster.config("data-1"));
-        let start = cluster.sim.host().timeout(A_WHILE, start).await;
-        start.expect("it waits to join").unwrap();
-    });
-}
-
-#[test]
 #[should_panic(expected = "OracleDown")]
 fn an_oracle_is_replaced_while_another_is_dead() {
     tell(async |cluster| {

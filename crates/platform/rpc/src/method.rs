@@ -85,6 +85,7 @@ pub enum Method {
 
     // Between oracles.
     WallClock = 45,
+    ForwardedJoin = 183,
 
     // To the leader of a shard.
     Precede = 46,
@@ -191,7 +192,7 @@ impl Method {
     /// A node is known by the key with which it joins, so it must not borrow a relay's. Nor may it
     /// hide a join in a parcel for a second relay.
     pub fn may_be_relayed(self) -> bool {
-        !matches!(self, Self::Join | Self::Relay)
+        !matches!(self, Self::Join | Self::ForwardedJoin | Self::Relay)
     }
 
     /// Whether ordinary transactions send this, so that it takes a link's usual relay.

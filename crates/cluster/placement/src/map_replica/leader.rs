@@ -10,11 +10,12 @@ use base::{GroupId, KeyId, NodeId, ShardId, codec};
 use multiraft::{Deposed, Leadership, Replicas};
 
 use super::State;
+use super::forward::Arrival;
 use crate::admission::Verdict;
 use crate::layout::{default_shards, lay_out};
 use crate::map::Change;
 use crate::messages::{AskReport, Divide, Join, LayOut, Setback, Stand, TIMEOUT};
-use crate::{ClusterMap, MAX_SHARDS, NodeInfo, REPLICAS, Refusal, Report, Role, Standing};
+use crate::{ClusterMap, MAX_SHARDS, NodeInfo, REPLICAS, Refusal, Role, Standing};
 
 pub(super) struct Leader<'a> {
     pub map_replica: &'a State,
@@ -27,6 +28,7 @@ impl Leader<'_> {
         &self,
         join: &Join,
         key: Option<KeyId>,
+        arrival: Arrival,
     ) -> Result<(NodeId, Rc<ClusterMap>), Setback> {
         let (host, nodes) = (
             &self.map_replica.host,
@@ -40,7 +42,9 @@ impl Leader<'_> {
         self.check_versions(join.report.versions)?;
         let applicant = &join.report.profile;
         let verdict = self.map_replica.map()?.judge(applicant, join.membership)?;
-        self.call_back(&join.report).await?;
+        if arrival == Arrival::Direct {
+            self.map_replica.call_back(&join.report).await?;
+        }
         if let Verdict::New { displaced } = verdict {
             for rival in displaced {
                 if self.is_running(&rival).await {
@@ -58,17 +62,6 @@ impl Leader<'_> {
         self.check_versions(join.report.versions)?;
         let map = self.map_replica.map()?;
         Ok((map.recognise(applicant)?, map))
-    }
-
-    /// Checks that an applicant's address leads to that very process, and not to a namesake.
-    async fn call_back(&self, applicant: &Report) -> Result<(), Setback> {
-        let address = &applicant.profile.address;
-        let link = self.map_replica.links.to(address);
-        match link.call(&AskReport, TIMEOUT).await {
-            Ok(found) if found.boot == applicant.boot => Ok(()),
-            Ok(found) => Err(Refusal::taken(&applicant.profile, found.profile).into()),
-            Err(_) => Err(Setback::Unreachable(address.clone())),
-        }
     }
 
     pub async fn is_running(&self, node: &NodeInfo) -> bool {

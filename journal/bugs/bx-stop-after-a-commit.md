@@ -14,7 +14,7 @@ asyncpg's pool. Any other gets the last words. If one that tidies fails in that 
 A client that stalled for over a second between the two messages still met it. The server cannot tell such a client from an idle one, so now it closes the
 connection with no error, which claims nothing. That is only if its last request committed, and it has tidied before or has a statement named as psycopg or asyncpg names them.
 A first try did so for any named statement, and took `57P01` from drivers for which it is true: a story of stopping coordinators caught that.
-A connection of asyncpg's pool that has never prepared a statement or been reset is not recognised.
+A connection of asyncpg's pool that has never prepared a statement or been reset was [not recognised at first](first-call-of-an-asyncpg-pool.md).
 
 **Test.** `testing/sim/tests/waits/retries.rs`: `a_stopping_coordinator_lets_a_driver_tidy_up_after_its_commit` and the two about stalls and termination.
 

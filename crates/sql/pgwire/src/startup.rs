@@ -11,7 +11,7 @@ use futures_util::FutureExt;
 use types::{SqlError, SqlState};
 
 use crate::authentication::{Caller, authenticate};
-use crate::connection::Connection;
+use crate::connection::{Connection, Dismissal};
 use crate::error::Error;
 use crate::negotiation::negotiate;
 use crate::service::{CancelKey, Seats, Service};
@@ -57,7 +57,8 @@ async fn converse(
     output: &mut Output,
 ) -> Result<Infallible, Error> {
     // Boxed, so that a connection does not carry the state of its login for life.
-    let mut session = Box::pin(log_in_promptly(service, caller, input, output)).await?;
+    let (mut session, dismissal) =
+        Box::pin(log_in_promptly(service, caller, input, output)).await?;
     let seat = service.admit(&session)?;
     session.set_connection(seat.key.pid().0, service.settings.max_connections)?;
     session.set_cancel_flag(seat.cancel_flag());
@@ -65,7 +66,7 @@ async fn converse(
     session.enlist(from, seat.signaller());
     output.replies.authentication_ok();
     output.replies.backend_key(seat.key.0);
-    Connection::new(service, seat, session, input, output)
+    Connection::new(service, seat, (session, dismissal), input, output)
         .serve()
         .await
 }
@@ -75,7 +76,7 @@ async fn log_in_promptly(
     mut caller: Option<Box<Caller>>,
     input: &mut Input,
     output: &mut Output,
-) -> Result<Session, Error> {
+) -> Result<(Session, Dismissal), Error> {
     let eviction = match &mut caller {
         Some(caller) => std::mem::replace(&mut caller.eviction, Box::pin(pending())),
         None => service.host.sleep(LOGIN_TIMEOUT),
@@ -92,7 +93,7 @@ async fn log_in(
     caller: Option<&Caller>,
     input: &mut Input,
     output: &mut Output,
-) -> Result<Session, Error> {
+) -> Result<(Session, Dismissal), Error> {
     loop {
         let packet = input.read_packet().await?;
         let mut fields = Fields(&packet);
@@ -123,9 +124,9 @@ async fn log_in(
                 let proof = authenticate(service, caller, user, input, output);
                 let session = async {
                     proof.await?;
-                    let mut session = open_session(service, user, parameters).await?;
+                    let (mut session, dismissal) = open_session(service, user, parameters).await?;
                     session.set_encrypted()?;
-                    Ok(session)
+                    Ok((session, dismissal))
                 };
                 let session = session.await;
                 audit(user, caller, &session);
@@ -192,7 +193,7 @@ async fn open_session(
     service: &Service,
     user: &str,
     parameters: &[u8],
-) -> Result<Session, SqlError> {
+) -> Result<(Session, Dismissal), SqlError> {
     let login = Login::decode(Fields(parameters))?;
     let database = match login.database {
         "" => login.user,
@@ -203,10 +204,10 @@ async fn open_session(
     if login.replicates {
         session.allow_replication().await?;
     }
-    Ok(session)
+    Ok((session, Dismissal::new(&login.variables)))
 }
 
-fn audit(role: &str, caller: &Caller, outcome: &Result<Session, Error>) {
+fn audit(role: &str, caller: &Caller, outcome: &Result<(Session, Dismissal), Error>) {
     let from = caller.address;
     match outcome {
         Ok(_) => tracing::info!(target: "audit", role, %from, "logged in"),

@@ -26,6 +26,10 @@ const TIME_TO_TIDY: Duration = Duration::from_secs(1);
 /// How psycopg and asyncpg name their statements. Other drivers close theirs with their next call.
 const TIDIED_STATEMENTS: [&str; 2] = ["_pg3_", "__asyncpg_"];
 
+/// How asyncpg alone spells its encoding as it logs in. Its pool resets a session after every call,
+/// whether or not that has named a statement.
+const ENCODING_OF_ASYNCPG: &str = "'utf-8'";
+
 #[derive(Default)]
 pub struct Dismissal {
     /// The last commit of which the client has been told.
@@ -34,13 +38,23 @@ pub struct Dismissal {
     tidy_by: Option<Instant>,
     /// Whether the running statement only tidies up.
     is_tidying: bool,
-    /// Whether any statement so far has.
-    has_tidied: bool,
+    /// Whether any statement so far has, or the login has shown that one will.
+    client_tidies: bool,
     /// Why the connection must end, if it must.
     last_words: Option<SqlError>,
 }
 
 impl Dismissal {
+    /// For a client that has logged in with these variables.
+    pub fn new(variables: &[(String, String)]) -> Self {
+        let mut variables = variables.iter();
+        Self {
+            client_tidies: variables
+                .any(|it| it.0 == "client_encoding" && it.1 == ENCODING_OF_ASYNCPG),
+            ..Self::default()
+        }
+    }
+
     pub fn end_statement(&mut self) {
         self.is_tidying = false;
     }
@@ -48,7 +62,7 @@ impl Dismissal {
     /// Ends the connection if that is due, unless the statement only tidies up.
     pub fn begin_statement(&mut self, prepared: &Prepared) -> Result<(), Error> {
         self.is_tidying = only_tidies(prepared);
-        self.has_tidied |= self.is_tidying;
+        self.client_tidies |= self.is_tidying;
         self.begin_work()
     }
 
@@ -97,11 +111,11 @@ impl Connection<'_> {
             return Err(Error::Fatal(last_words));
         };
         let is_in_use = |prefix| self.session.has_statement_named_like(prefix);
-        let ending = match self.dismissal.has_tidied || TIDIED_STATEMENTS.into_iter().any(is_in_use)
-        {
-            true => Error::Closed,
-            false => Error::Fatal(last_words.clone()),
-        };
+        let ending =
+            match self.dismissal.client_tidies || TIDIED_STATEMENTS.into_iter().any(is_in_use) {
+                true => Error::Closed,
+                false => Error::Fatal(last_words.clone()),
+            };
         let (host, now) = (&self.service.host, self.service.host.now());
         if now >= tidy_by {
             return Err(ending);

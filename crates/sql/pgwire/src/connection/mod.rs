@@ -34,7 +34,7 @@ use crate::error::Error;
 use crate::service::{Seat, Service};
 use crate::socket::{Input, Output, chargeable};
 use crate::wire::{Batch, Frame, Request};
-use dismissal::Dismissal;
+pub use dismissal::Dismissal;
 use pipeline::Window;
 use portal::Portals;
 use retry::{Attempt, Place};
@@ -112,7 +112,7 @@ impl<'a> Connection<'a> {
     pub fn new(
         service: &'a Service,
         seat: Seat,
-        session: Session,
+        (session, dismissal): (Session, Dismissal),
         input: &'a mut Input,
         output: &'a mut Output,
     ) -> Self {
@@ -133,7 +133,7 @@ impl<'a> Connection<'a> {
             window: Window::default(),
             time_spent: Duration::ZERO,
             is_idle: Cell::new(true),
-            dismissal: Dismissal::default(),
+            dismissal,
             charge: memory.charge(),
         }
     }

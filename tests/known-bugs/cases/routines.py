@@ -52,7 +52,6 @@ def a_field_under_an_alias_that_a_body_does_not_read_can_be_dropped(db):
 
 @case("promise", coordinators=1)
 def a_limit_stops_a_sql_function_that_only_locks(db):
-    """`Needed::for_plan` in crates/sql/engine/src/execute/routine/blind.rs has such a query read whole."""
     worker, other = db.session(), db.session()
     worker(
         "CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2)",
@@ -61,3 +60,33 @@ def a_limit_stops_a_sql_function_that_only_locks(db):
         "SELECT due() LIMIT 1",
     )
     expect(other("SELECT due() LIMIT 1") == [(2,)], "the first worker locked every job")
+
+
+@case("promise")
+def a_limit_stops_a_locking_sql_function_at_any_level_and_behind_a_filter(db):
+    worker, other = db.session(), db.session()
+    worker("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2), (3)")
+    direct, filtered = "SELECT due() OFFSET 1 LIMIT 1", "SELECT n FROM (SELECT due() n) s WHERE n > 1 LIMIT 1"
+    for wait in "", "SKIP LOCKED":
+        worker(f"CREATE OR REPLACE FUNCTION due() RETURNS SETOF int LANGUAGE sql AS 'SELECT id FROM jobs ORDER BY id FOR UPDATE {wait}'")
+        for begin in "BEGIN", "BEGIN ISOLATION LEVEL READ COMMITTED":
+            for query in direct, filtered:
+                if query == filtered and begin != "BEGIN" and not wait:
+                    continue
+                expect(worker(begin, query) == [(2,)], "it took another job")
+                free = other("SELECT id FROM jobs FOR UPDATE SKIP LOCKED")
+                expect(free == [(3,)], f"after {begin}, {query} {wait} left {free} free")
+                worker("ROLLBACK")
+
+
+@case("promise")
+def a_limit_behind_a_filter_stops_a_sql_function_that_waits_for_rows_at_read_committed(db):
+    """Its query is read as a cursor, which `lock_when_opened` in crates/sql/engine/src/execute/attempt.rs locks whole."""
+    db.session()("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2)")
+    worker = db.session()
+    worker(
+        "CREATE FUNCTION due() RETURNS SETOF int LANGUAGE sql AS 'SELECT id FROM jobs ORDER BY id FOR UPDATE'",
+        "BEGIN ISOLATION LEVEL READ COMMITTED",
+        "SELECT n FROM (SELECT due() n) s WHERE n > 0 LIMIT 1",
+    )
+    expect(db.session()("SELECT id FROM jobs FOR UPDATE SKIP LOCKED") == [(2,)], "the worker locked every job")

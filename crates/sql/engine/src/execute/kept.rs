@@ -46,6 +46,8 @@ pub struct Kept {
     pub catalog_reads: super::catalog_reads::CatalogReads,
     /// Whether a fetch has had an effect that a fork of its stream would not have again.
     pub has_lasting_read: Cell<bool>,
+    /// Whether any of its streams may be left before its end, as under a LIMIT.
+    pub may_stop_early: Cell<bool>,
     /// What `ledgerline.now()` gives.
     pub oracle_time: OnceCell<base::Timestamp>,
     pub observations: std::cell::OnceCell<Box<super::services::Observations>>,

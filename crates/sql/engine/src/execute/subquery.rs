@@ -87,7 +87,10 @@ impl Context<'_> {
         let parameters = with_slots(&self.run.parameters, slots, arguments);
         let mut stream = Stream::open(&subquery.node, &parameters);
         Ok(Rc::new(match subquery.kind {
-            SubqueryKind::Exists => Answer::Value(stream.take(self, 1).await?.is_some().into()),
+            SubqueryKind::Exists => {
+                stream.will_stop_early(self, Some(1));
+                Answer::Value(stream.take(self, 1).await?.is_some().into())
+            }
             SubqueryKind::Scalar => Answer::Value(only_value(self, stream).await?),
             SubqueryKind::In => Answer::Members(Members::of(self, stream).await?),
             SubqueryKind::Any(_) => {

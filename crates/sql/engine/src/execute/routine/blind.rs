@@ -9,7 +9,7 @@ use planner::{Plan, Root};
 use types::{Direction, Expr, RoutineCall};
 
 use super::nested::Outcome;
-use super::{Invocation, Nest, Rows};
+use super::{Demand, Invocation, Nest, Rows};
 use crate::execute::{Context, Parameters};
 use crate::{CommandTag, Failure, RowSink};
 
@@ -90,8 +90,8 @@ pub(super) enum Needed {
     Later,
     /// As its cursor is fetched.
     AtFetch,
-    /// Likewise if it calls something volatile, and otherwise now.
-    OnDemand,
+    /// Likewise if its caller could tell, and otherwise now.
+    OnDemand(Demand),
     Never,
 }
 
@@ -99,13 +99,24 @@ impl Needed {
     pub(super) fn for_plan(self, plan: &Plan) -> Self {
         let only_locks =
             !plan.plan_context.locked.is_empty() && !plan.plan_context.reentry.has_effects;
-        let only_reads = plan.plan_context.targets.is_empty();
-        match (self, &plan.root) {
-            (Self::OnDemand, Root::Query(it)) if it.has_effects && only_reads && !only_locks => {
-                Self::AtFetch
+        let Self::OnDemand(demand) = self else {
+            return self;
+        };
+        match &plan.root {
+            _ if demand == Demand::Whole || !plan.plan_context.targets.is_empty() => Self::Later,
+            Root::Query(it) if it.has_effects && !only_locks => Self::AtFetch,
+            Root::Query(_) if demand == Demand::Unknown => Self::AtFetch,
+            _ => Self::Later,
+        }
+    }
+
+    /// As in PostgreSQL, a query whose WITH writes runs to its end, whatever its caller takes.
+    pub(super) fn bound_for(self, plan: &Plan) -> Option<usize> {
+        match self {
+            Self::OnDemand(Demand::AtMost(rows)) if plan.plan_context.targets.is_empty() => {
+                Some(rows)
             }
-            (Self::OnDemand, _) => Self::Later,
-            _ => self,
+            _ => None,
         }
     }
 }

@@ -89,11 +89,20 @@ struct Invocation {
     fields: Option<Vec<(String, ValueType)>>,
     /// Whether its caller can wait for a blind commit to learn the result.
     may_return_late: bool,
-    /// Whether it may return a set before it has worked out the rows.
-    may_pause: bool,
-    /// The last query of its body, if it has done so.
+    demand: Demand,
+    /// The last query of its body, if it has returned a set before working out the rows.
     unread: Option<Box<Outcome>>,
     collation: Option<Collation>,
+}
+
+/// How much of a set its caller takes. In a select list, a SQL function works out no more than that.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Demand {
+    /// All of it before any row is used, as in FROM.
+    Whole,
+    AtMost(usize),
+    /// The caller may stop at any row.
+    Unknown,
 }
 
 /// A call in a select list, whose rows are worked out only as they are asked for.
@@ -212,7 +221,7 @@ impl Invocation {
             returns,
             fields,
             may_return_late: false,
-            may_pause: false,
+            demand: Demand::Whole,
             unread: None,
             collation,
         })
@@ -242,10 +251,10 @@ impl Context<'_> {
         &self,
         call: RoutineCall,
         operands: Row,
-        may_pause: bool,
+        demand: Demand,
     ) -> Result<Rows, Failure> {
         let invocation = Invocation {
-            may_pause,
+            demand,
             ..self.invocation(call, operands)?
         };
         self.enter(invocation, None).await

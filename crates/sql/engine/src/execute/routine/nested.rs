@@ -284,6 +284,7 @@ impl<'a> Nest<'a> {
                 .map(|()| Outcome::nothing());
         }
         let source = Source {
+            wanted: (source.needed.bound_for(&planned.plan)).unwrap_or(source.wanted),
             needed: source.needed.for_plan(&planned.plan),
             ..source
         };
@@ -611,6 +612,7 @@ impl Context<'_> {
             return self.run_to_end(root, sink).await;
         };
         let (mut stream, mut count) = (Stream::open(query, &self.run.parameters), 0);
+        stream.will_stop_early(self, Some(wanted));
         let reading = async {
             while count < wanted
                 && let Some(rows) = stream.take(self, wanted - count).await?

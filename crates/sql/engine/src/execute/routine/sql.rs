@@ -25,9 +25,9 @@ impl Nest<'_> {
         if let Some(last) = invocation.unread.take() {
             return (Box::pin(self.next_result(*last, invocation)).await).map_err(in_last);
         }
-        let of_last = match invocation.may_pause {
-            true => Needed::OnDemand,
-            false => Needed::Later,
+        let of_last = match invocation.returns.ty {
+            Type::Void => Needed::Later,
+            _ => Needed::OnDemand(invocation.demand),
         };
         let variables = take_inputs(&mut invocation);
         let (is_void, mut last) = (invocation.returns.ty == Type::Void, None);

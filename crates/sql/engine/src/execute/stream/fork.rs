@@ -64,6 +64,7 @@ impl Stream {
         };
         Self {
             state,
+            bound: self.bound,
             ..Self::of_rows(&self.node, self.surplus.clone())
         }
     }

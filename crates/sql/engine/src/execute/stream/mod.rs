@@ -51,6 +51,9 @@ trait Source {
     /// It may give no rows, or more than are wanted. It is not called again once it has ended.
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled;
 
+    /// Tells it, before its first pull, that no more than so many of its rows will be used.
+    fn bound(&mut self, _rows: usize) {}
+
     /// Whether it knows that it has no more, which saves asking it.
     fn has_ended(&self) -> bool {
         false
@@ -78,6 +81,8 @@ pub struct Stream {
     /// Rows that have been made and not yet taken.
     surplus: VecDeque<Row>,
     last_asked: usize,
+    /// The most rows that will ever be taken, if that is known.
+    bound: Option<usize>,
     gauge: Gauge,
 }
 
@@ -94,6 +99,7 @@ impl Stream {
             state: State::Unopened(parameters.clone()),
             surplus: VecDeque::new(),
             last_asked: 0,
+            bound: None,
             gauge: Gauge::default(),
         }
     }
@@ -105,6 +111,12 @@ impl Stream {
             surplus: rows,
             ..Self::open(node, &Parameters::default())
         }
+    }
+
+    /// For a reader that has yet to begin, and may not read to the end. It takes no more than `bound` rows.
+    pub fn will_stop_early(&mut self, cx: &Context<'_>, bound: Option<usize>) {
+        cx.run.kept.may_stop_early.set(true);
+        self.bound = bound;
     }
 
     /// At least one more row, for a reader that will take them all.
@@ -183,7 +195,9 @@ impl Stream {
     fn running(&mut self, cx: &Context<'_>) -> Option<&mut dyn Source> {
         if let State::Unopened(parameters) = &self.state {
             cx.note_activity(self.node.identity(), |activity| activity.loops += 1);
-            self.state = State::Running(source(&self.node, parameters));
+            let mut source = source(&self.node, parameters);
+            self.bound.inspect(|rows| source.bound(*rows));
+            self.state = State::Running(source);
         }
         match &mut self.state {
             State::Running(source) if !source.has_ended() => Some(&mut **source),

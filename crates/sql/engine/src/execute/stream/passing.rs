@@ -118,6 +118,10 @@ impl Source for Projecting {
         Ok(Some(rows))
     }
 
+    fn bound(&mut self, rows: usize) {
+        self.input.bound = Some(rows);
+    }
+
     fn fork(&mut self) -> Option<Box<dyn Source>> {
         Some(Box::new(Self {
             project: self.project.clone(),
@@ -159,6 +163,10 @@ impl Limiting {
         let negative = SqlState::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE;
         let count = row_count(cx, count.as_ref(), parameters, ("LIMIT", negative)).await?;
         (self.to_skip, self.to_give) = (offset.unwrap_or(0), count.unwrap_or(usize::MAX));
+        if let (Some(input), Some(count)) = (&mut self.input, count) {
+            let bound = self.to_skip.saturating_add(count);
+            input.will_stop_early(cx, self.limit.ties.is_none().then_some(bound));
+        }
         Ok(())
     }
 

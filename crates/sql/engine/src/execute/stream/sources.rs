@@ -9,7 +9,7 @@ use planner::{ProjectSet, System, Values};
 use types::{Expr, Operation, SqlError, Value, row};
 
 use crate::execute::catalog_reads::{Lookup, rows_with_key};
-use crate::execute::routine::Paused;
+use crate::execute::routine::{Demand, Paused};
 use crate::execute::spill::ListReader;
 use crate::execute::trigger::Rows;
 
@@ -97,6 +97,8 @@ pub struct Expanding {
     /// Input rows, each with the values of those.
     waiting: VecDeque<(Row, Row)>,
     current: Option<Expansion>,
+    /// The most rows that it has yet to give, if that is known.
+    left: Option<usize>,
 }
 
 /// One input row, as far as it has been expanded.
@@ -152,6 +154,16 @@ impl Expanding {
             arguments: arguments.cloned().collect(),
             waiting: VecDeque::new(),
             current: None,
+            left: None,
+        }
+    }
+
+    /// A cursor's calls pause only where they must, since it may outlive the savepoint of a fetch.
+    fn demand(&self, cx: &Context<'_>) -> Demand {
+        let (kept, is_cursor) = (&cx.run.kept, cx.run.kept.ahead_bytes.is_some());
+        match self.left {
+            None if kept.may_stop_early.get() && !is_cursor => Demand::Unknown,
+            left => Demand::AtMost(left.unwrap_or(usize::MAX)),
         }
     }
 }
@@ -159,7 +171,7 @@ impl Expanding {
 impl Expansion {
     async fn new(
         cx: &Context<'_>,
-        set: &ProjectSet,
+        (set, demand): (&ProjectSet, Demand),
         row: Row,
         mut values: &[Value],
     ) -> Result<Self, crate::Failure> {
@@ -174,8 +186,9 @@ impl Expansion {
                 }
                 Some(Operation::Function(function, ty)) => function.rows(ty, values)?,
                 Some(other) if let Some(routine) = other.routine() => {
+                    let demand = if call.is_lazy { demand } else { Demand::Whole };
                     let mut rows =
-                        Box::pin(cx.call_for_set(routine, values.to_vec(), call.is_lazy)).await?;
+                        Box::pin(cx.call_for_set(routine, values.to_vec(), demand)).await?;
                     rest = rows.take_rest();
                     Box::new(rows.into_iter().map(Ok))
                 }
@@ -229,6 +242,9 @@ impl Expansion {
 #[async_trait(?Send)]
 impl Source for Expanding {
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
+        let wanted @ 1.. = self.left.map_or(wanted, |left| left.min(wanted)) else {
+            return Ok(None);
+        };
         if self.current.is_none() && self.waiting.is_empty() {
             let Some(rows) = self.input.take(cx, wanted).await? else {
                 return Ok(None);
@@ -253,17 +269,26 @@ impl Source for Expanding {
                     Some(row) => {
                         bytes += row::held_bytes(&row[current.row.len()..]);
                         rows.push(row);
+                        self.left = self.left.map(|left| left - 1);
+                        if current.calls.iter().any(|it| it.rest.is_some()) {
+                            break;
+                        }
                     }
                     None => self.current = None,
                 },
                 None => match self.waiting.pop_front() {
                     Some((row, values)) => {
-                        self.current = Some(Expansion::new(cx, &self.set, row, &values).await?);
+                        let set = (&*self.set, self.demand(cx));
+                        self.current = Some(Expansion::new(cx, set, row, &values).await?);
                     }
                     None => break,
                 },
             }
         }
         Ok(Some(rows))
+    }
+
+    fn bound(&mut self, rows: usize) {
+        self.left = Some(rows);
     }
 }

@@ -175,8 +175,16 @@ impl Host {
     /// Lets other tasks run, after a slice of effort. Only one of the tasks that wait here goes on
     /// in each turn, so however many they are, they lengthen a turn by one slice.
     pub async fn give_way(&self) {
-        let _first_in_line = self.1.slices.lock().await;
-        self.end_of_turn(Phase::Send).await;
+        let (host, (sender, turn)) = (self.clone(), oneshot::channel());
+        // A task stands in line for it, since a future that is left unpolled there would stop all the rest.
+        self.spawn(async move {
+            let _first_in_line = host.1.slices.lock().await;
+            if !sender.is_closed() {
+                host.end_of_turn(Phase::Send).await;
+            }
+            _ = sender.send(());
+        });
+        _ = turn.await;
     }
 
     /// The same, for a task that counts towards a [crowd](Self::is_crowded) until this turn ends.

@@ -385,3 +385,14 @@ fn a_movable_loop_stays_where_it_is_while_a_function_is_suspended() {
         );
     });
 }
+
+#[test]
+fn a_future_that_is_left_as_it_gives_way_holds_up_no_other() {
+    let outcome = host::run(None, async |host| {
+        let mut left = std::pin::pin!(host.give_way());
+        assert_eq!(futures_lite::future::poll_once(&mut left).await, None);
+        let other = host.timeout(Duration::from_secs(30), host.give_way());
+        other.await.is_ok()
+    });
+    assert!(outcome.unwrap());
+}

@@ -92,4 +92,15 @@ impl<'a> Feed<'a> {
         self.lease.enter(self.generation);
         Ok(chunk)
     }
+
+    /// Awaits `wait`, which may be long, while the decoder runs on until it has no room for its output.
+    /// Left anywhere else, it might hold what other sessions need, such as the loading of a catalog.
+    pub async fn meanwhile<T>(&mut self, wait: impl Future<Output = T>) -> T {
+        let decoding = async {
+            let failure = self.decoding.as_mut().await;
+            self.decoding = Box::pin(std::future::ready(failure));
+            std::future::pending().await
+        };
+        or(wait, decoding).await
+    }
 }

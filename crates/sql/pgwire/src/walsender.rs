@@ -83,7 +83,7 @@ impl<'a> WalSender<'a> {
     async fn send(&self, mut feed: Feed<'_>, output: &mut Output) -> Result<(), Error> {
         let (mut position, mut kept_alive_at) = (self.lease.confirmed(), self.host.now());
         loop {
-            output.flush().await?;
+            feed.meanwhile(output.flush()).await?;
             if let Ok(chunk) = self.host.timeout(MAX_PAUSE, feed.next()).await {
                 let chunk = chunk.map_err(Failure::from)?;
                 self.put_chunk(&chunk, &mut output.replies)?;

@@ -45,3 +45,20 @@ def a_retry_credits_only_what_its_cursor_has_charged(db):
             left = session("COMMIT", "SELECT n FROM t ORDER BY id")
             is_refused = "MOVE" in query and error == "40001"
             expect(left == ([(0,), (1,)] if is_refused else [(-5,), (6,)]), f"{query} got {error}, and left {left}")
+
+
+@case("wrong", coordinators=1)
+def a_cursor_that_a_routine_has_closed_is_not_listed(db):
+    close = "DO $$ DECLARE c refcursor := 'a'; BEGIN CLOSE c; END $$"
+    listed = db.session()("BEGIN; DECLARE a CURSOR FOR SELECT 1; DECLARE b CURSOR FOR SELECT 1", close, "SELECT name FROM pg_cursors")
+    expect(listed == [("b",)], f"pg_cursors has {listed}")
+
+
+@case("wrong", coordinators=1)
+def a_cursor_over_a_write_writes_nothing_unless_it_is_fetched_from(db):
+    rows = db.session()(
+        "CREATE TABLE t (n int); INSERT INTO t VALUES (0)",
+        "DO $$ DECLARE c refcursor; BEGIN OPEN c FOR UPDATE t SET n = 1 RETURNING n; END $$",
+        "TABLE t",
+    )
+    expect(rows == [(0,)], "the write has run")

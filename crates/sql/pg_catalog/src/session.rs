@@ -1,5 +1,8 @@
 //! The views that show the session itself.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use types::time::Timestamp;
 
 use crate::relation::Definition;
@@ -23,6 +26,8 @@ pub struct OpenCursor {
     pub name: String,
     pub is_held: bool,
     pub declared: Timestamp,
+    /// Whether a routine has closed it, which a retry may undo.
+    pub is_closed: Rc<Cell<bool>>,
 }
 
 pub const RELATIONS: &[Definition] = &[

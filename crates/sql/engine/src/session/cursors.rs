@@ -31,7 +31,7 @@ pub struct Cursor {
     position: Cell<u64>,
     is_on_a_row: Cell<bool>,
     /// Whether a routine has closed it.
-    is_closed: Cell<bool>,
+    is_closed: Rc<Cell<bool>>,
     /// Absent if it was read whole.
     definitions: Option<Definitions>,
     /// The tables and indexes that it reads or locks.
@@ -271,6 +271,7 @@ impl Session {
                 &self.session_state.draft.borrow(),
             )
         });
+        let is_closed = Rc::<Cell<bool>>::default();
         let cursor = Rc::new(Cursor {
             definitions,
             stores: stores_of(&plan.0.plan_context),
@@ -280,8 +281,8 @@ impl Session {
             parameter_bytes: plan.1.iter().map(Value::size_bytes).sum(),
             position: Cell::default(),
             is_on_a_row: Cell::default(),
-            is_closed: Cell::default(),
-            _listing: declare.map(|declare| self.list(declare)),
+            is_closed: is_closed.clone(),
+            _listing: declare.map(|declare| self.list(declare, is_closed)),
         });
         self.cursors.0.retain(|other| other.strong_count() > 0);
         self.cursors.0.push(Rc::downgrade(&cursor));
@@ -310,7 +311,7 @@ impl Session {
             parameter_bytes: 0,
             position: Cell::default(),
             is_on_a_row: Cell::default(),
-            is_closed: Cell::default(),
+            is_closed: Rc::default(),
             _listing: None,
         });
         self.cursors.0.retain(|other| other.strong_count() > 0);
@@ -328,11 +329,12 @@ impl Session {
         self.session_state.calls.close_cursors();
     }
 
-    fn list(&mut self, declare: &Declare) -> Rc<OpenCursor> {
+    fn list(&mut self, declare: &Declare, is_closed: Rc<Cell<bool>>) -> Rc<OpenCursor> {
         let listing = Rc::new(OpenCursor {
             name: declare.name.clone(),
             is_held: declare.is_held,
             declared: self.session_state.statement_time,
+            is_closed,
         });
         (self.session_state.declared).retain(|other| other.strong_count() > 0);
         self.session_state.declared.push(Rc::downgrade(&listing));

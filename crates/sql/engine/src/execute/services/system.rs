@@ -162,7 +162,7 @@ impl Context<'_> {
             Source::Settings(compute) => compute(&self.session_state.variables.settings()),
             Source::Cursors(compute) => {
                 let open = self.session_state.declared.iter().filter_map(Weak::upgrade);
-                compute(&open.collect::<Vec<_>>())
+                compute(&Vec::from_iter(open.filter(|it| !it.is_closed.get())))
             }
             Source::Statistics(need, compute) => compute(&Box::pin(self.observe(need)).await?),
             Source::Slots(compute) => compute(&Box::pin(self.slot_rows()).await?),

@@ -6,7 +6,8 @@
 use std::convert::Infallible;
 use std::mem;
 
-use base::{Key, TableId, Timestamp};
+use base::{HashMap, Key, TableId, Timestamp};
+use catalog::Oid;
 use coordinator::TxnError;
 
 use crate::log::Log;
@@ -26,6 +27,8 @@ pub struct Decoder<'a> {
     published: Published,
     /// All of that.
     relations: Relations,
+    /// See [`Published::unserved`].
+    unserved: HashMap<TableId, Oid>,
     source: Source<'a>,
     output: Output,
     kept_bytes: usize,
@@ -44,10 +47,13 @@ impl<'a> Decoder<'a> {
         start: Timestamp,
         output: Output,
     ) -> Result<Self, TxnError> {
+        (subscription.lease.sightings())
+            .ask_for(subscription.publications.as_deref().unwrap_or_default());
         let (lease, mut published) = (subscription.lease, subscription.published_at(start).await?);
         let mut decoder = Self {
             subscription,
             relations: published.all_relations()?,
+            unserved: published.unserved(),
             published,
             source: Source::after(lease, start, &[]),
             output,
@@ -98,11 +104,28 @@ impl<'a> Decoder<'a> {
             }
         }
         log.check_whole()?;
+        if has_definitions && !self.unserved.is_empty() {
+            Box::pin(self.check_none_emptied(commit)).await?;
+        }
+        let mut unserved = None;
         if has_definitions && !log.is_complete {
+            let (before, mut all) = (self.published.catalog.clone(), self.unserved.clone());
             redefinition = Some(Box::new(Box::pin(self.redefine(commit)).await?));
+            // The rows that a rewrite has copied are no changes.
+            all.extend((self.unserved.iter()).filter(|it| before.table(*it.1).is_none()));
+            unserved = Some(all);
         }
         while let Some(change) = self.source.next_of(commit).await? {
             log.add_versions(&change);
+            if let Some(&table) = unserved
+                .as_ref()
+                .unwrap_or(&self.unserved)
+                .get(&change.key.table())
+                && !log.covers(table)
+            {
+                self.subscription
+                    .check_served(&self.published, table, commit)?;
+            }
             if !redefinition
                 .as_mut()
                 .map_or(Ok(false), |it| it.survey(&change))?
@@ -175,8 +198,26 @@ impl<'a> Decoder<'a> {
     ) -> Result<(), TxnError> {
         self.published = self.subscription.published_at(commit).await?;
         self.relations = self.published.all_relations()?;
-        if self.source.skips_any(&self.relations) {
+        self.unserved = self.published.unserved();
+        if self.source.skips_any(|it| self.reads(it)) {
             self.read_after(passed);
+        }
+        Ok(())
+    }
+
+    fn reads(&self, storage: &TableId) -> bool {
+        self.relations.contains_key(storage) || self.unserved.contains_key(storage)
+    }
+
+    /// A truncation leaves no versions, and one that nothing published is in no log.
+    async fn check_none_emptied(&self, commit: Timestamp) -> Result<(), TxnError> {
+        let (before, after) = (&self.published, self.subscription.catalog_at(commit).await?);
+        for table in after.tables() {
+            if (before.catalog.table(table.oid))
+                .is_some_and(|it| it.emptied_into != table.emptied_into)
+            {
+                self.subscription.check_served(before, table.oid, commit)?;
+            }
         }
         Ok(())
     }
@@ -184,7 +225,7 @@ impl<'a> Decoder<'a> {
     /// Reads afresh, leaving out the indexes and the unpublished tables.
     fn read_after(&mut self, moment: Timestamp) {
         let all = self.published.catalog.objects().flat_map(|it| it.storage());
-        let skipped = Vec::from_iter(all.filter(|it| !self.relations.contains_key(it)));
+        let skipped = Vec::from_iter(all.filter(|it| !self.reads(it)));
         self.source = Source::after(self.subscription.lease, moment, &skipped);
     }
 }

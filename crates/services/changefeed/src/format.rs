@@ -62,6 +62,10 @@ pub enum Record {
         has_new_key: bool,
     },
     Retyping(Retyping),
+    /// The transaction has written this table while its own definitions kept that from being published.
+    Unlogged {
+        table: Oid,
+    },
 }
 
 /// How a rewrite converts the rows of its table's earlier rewrites.
@@ -133,7 +137,24 @@ impl Record {
             | Self::Replacement { .. }
             | Self::Complete
             | Self::Rewrites { .. }
+            | Self::Unlogged { .. }
             | Self::Retyping(_) => None,
+        }
+    }
+
+    /// Those that it says a write or a truncation has changed. A rewrite does not count.
+    pub fn changed_tables(&self) -> &[Oid] {
+        match self {
+            Self::Row {
+                table,
+                part: Part::Whole | Part::Departure | Part::Arrival,
+                ..
+            }
+            | Self::Stored { table, .. }
+            | Self::Addition { table, .. }
+            | Self::Unlogged { table } => std::slice::from_ref(table),
+            Self::Truncation { tables, .. } => tables,
+            _ => &[],
         }
     }
 
@@ -214,7 +235,7 @@ mod tests {
             restarts_identity: true,
             cascades: false,
         };
-        let pinned: [(Record, &[u8]); 5] = [
+        let pinned: [(Record, &[u8]); 6] = [
             (
                 Record::Row {
                     table,
@@ -244,6 +265,7 @@ mod tests {
                 b"\x04\x01\x07\x01\0",
             ),
             (Record::Complete, b"\x06"),
+            (Record::Unlogged { table }, b"\x09\x07"),
         ];
         assert_stored_as(pinned);
     }

@@ -3,7 +3,7 @@
 //! A lease only keeps a second consumer from starting by mistake. No answer depends on it: two
 //! consumers would each be given every change.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use changes::Hold;
 use coordinator::TxnError;
 use types::{Lsn, SqlError, SqlState};
 
+use crate::sightings::Sightings;
 use crate::slots::problem;
 use crate::{Plugin, Slot, Slots, Temporaries, User, lsn};
 
@@ -30,6 +31,7 @@ struct State {
     generation: Cell<Generation>,
     confirmed: Cell<Timestamp>,
     sent: Cell<Timestamp>,
+    sightings: RefCell<Sightings>,
     has_ended: Cell<bool>,
     ended: Signal,
 }
@@ -61,6 +63,7 @@ impl Slots {
             generation: slot.generation.into(),
             confirmed: position.into(),
             sent: position.into(),
+            sightings: slot.sightings.into(),
             has_ended: Cell::default(),
             ended: Signal::default(),
         }));
@@ -83,6 +86,10 @@ impl Lease {
 
     pub(crate) fn slots(&self) -> &Slots {
         &self.0.slots
+    }
+
+    pub(crate) fn sightings(&self) -> RefMut<'_, Sightings> {
+        self.0.sightings.borrow_mut()
     }
 
     /// The consumer needs no commit up to this.
@@ -197,6 +204,9 @@ impl State {
             (user.until, user.sent) = (now + LIFE, self.sent.get());
             slot.user.take_if(|_| self.has_ended.get());
             slot.generation = self.generation.get();
+            if self.slots.coordinator.router().cluster_version() >= base::ClusterVersion::V7 {
+                slot.sightings = self.sightings.borrow().clone();
+            }
             slot.store_in(hold);
             hold.advance(self.confirmed.get());
             Some(())

@@ -36,6 +36,7 @@ mod replay;
 mod retyped;
 mod rewrite;
 mod rewritten;
+mod sightings;
 mod slots;
 mod source;
 mod test_decoding;

@@ -2,14 +2,14 @@
 
 use std::rc::Rc;
 
-use base::{HashMap, Key, Timestamp};
+use base::{HashMap, Key, TableId, Timestamp};
 use bytes::Bytes;
-use catalog::{Catalog, Oid, Publication};
+use catalog::{Catalog, Oid, Publication, Table};
 use coordinator::{Transaction, TxnError};
 use types::{SqlError, SqlState};
 
 use crate::net::Relations;
-use crate::relation::Relation;
+use crate::relation::{Relation, unsendable};
 use crate::source::{RETRY_PAUSE, Source};
 use crate::{History, Lease};
 
@@ -24,6 +24,8 @@ pub struct Subscription<'a> {
 pub struct Published {
     pub catalog: Rc<Catalog>,
     publications: Option<Vec<Rc<Publication>>>,
+    /// Today's bearers of the names that none has here, unless they are here under others.
+    absent: Vec<Rc<Publication>>,
     /// Those that have been asked for so far.
     relations: HashMap<Oid, Option<Rc<Relation>>>,
 }
@@ -45,6 +47,28 @@ impl Published {
             .clone())
     }
 
+    /// The tables that only an absent publication would give, by where their rows are.
+    pub fn unserved(&self) -> HashMap<TableId, Oid> {
+        let tables = (self.absent.first().into_iter()).flat_map(|_| self.catalog.tables());
+        (tables
+            .filter(|it| self.wanting(it).next().is_some())
+            .map(|it| (it.id, it.oid)))
+        .collect()
+    }
+
+    /// The absent publications that would give some changes to this table which no other gives.
+    fn wanting(&self, table: &Rc<Table>) -> impl Iterator<Item = &Rc<Publication>> {
+        self.absent.iter().filter(|absent| {
+            let stands_in = |it: &Rc<Publication>| {
+                let way = self.catalog.published_as(it, table);
+                it.publishes.or(absent.publishes) == it.publishes
+                    && way.is_some_and(|it| it.1.is_none_or(|it| it.filter.is_none()))
+            };
+            self.catalog.published_as(absent, table).is_some()
+                && !self.publications.iter().flatten().any(stands_in)
+        })
+    }
+
     pub fn all_relations(&mut self) -> Result<Relations, SqlError> {
         let mut all = Relations::default();
         for table in self.catalog.clone().tables() {
@@ -56,29 +80,20 @@ impl Published {
 
 impl Subscription<'_> {
     pub async fn published_at(&self, moment: Timestamp) -> Result<Published, TxnError> {
-        self.published_in(self.catalog_at(moment).await?).await
-    }
-
-    pub async fn published_in(&self, catalog: Rc<Catalog>) -> Result<Published, TxnError> {
-        let publications = self.publications_in(&catalog).await?;
-        Ok(Published {
-            catalog,
-            publications,
-            relations: HashMap::default(),
-        })
+        let published = self.published_in(self.catalog_at(moment).await?).await?;
+        for name in self.publications.iter().flatten() {
+            if !published.absent.iter().any(|it| it.name == *name) {
+                self.lease.sightings().note(name, moment);
+            }
+        }
+        Ok(published)
     }
 
     /// A name that none had then stands for the one that has it today, which may have been renamed
-    /// since, or have had nothing to publish yet. If none has it today, that is an error.
-    async fn publications_in(
-        &self,
-        catalog: &Catalog,
-    ) -> Result<Option<Vec<Rc<Publication>>>, TxnError> {
-        let Some(names) = &self.publications else {
-            return Ok(None);
-        };
-        let mut found = Vec::new();
-        for name in names {
+    /// since, or not yet have been made. If none has it today, that is an error.
+    pub async fn published_in(&self, catalog: Rc<Catalog>) -> Result<Published, TxnError> {
+        let (mut found, mut absent) = (Vec::new(), Vec::new());
+        for name in self.publications.iter().flatten() {
             if let Some(publication) = catalog.publication_named(name) {
                 found.push(publication.clone());
                 continue;
@@ -88,12 +103,50 @@ impl Subscription<'_> {
                 let message = format!("publication \"{name}\" does not exist");
                 return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message).into());
             };
-            found.extend(catalog.publication(bearer.oid).cloned());
+            match catalog.publication(bearer.oid) {
+                Some(renamed) => found.push(renamed.clone()),
+                None => absent.push(bearer.clone()),
+            }
         }
-        Ok(Some(found))
+        Ok(Published {
+            catalog,
+            publications: self.publications.as_ref().and(Some(found)),
+            absent,
+            relations: HashMap::default(),
+        })
     }
 
-    async fn catalog_at(&self, moment: Timestamp) -> Result<Rc<Catalog>, TxnError> {
+    /// Ends the feed if `commit` has changed a table while the publication that should give that was absent.
+    pub fn check_served(
+        &self,
+        published: &Published,
+        table: Oid,
+        commit: Timestamp,
+    ) -> Result<(), SqlError> {
+        let Some(table) = (published.absent.first()).and_then(|_| published.catalog.table(table))
+        else {
+            return Ok(());
+        };
+        let is_relied_on =
+            |it: &&Rc<Publication>| self.lease.sightings().is_relied_on(&it.name, commit);
+        published
+            .wanting(table)
+            .find(is_relied_on)
+            .map_or(Ok(()), |it| {
+                let cause = format!(
+                    "publication \"{}\" did not exist when they were made",
+                    it.name
+                );
+                Err(unsendable(
+                    SqlState::UNDEFINED_OBJECT,
+                    &table.name,
+                    commit,
+                    &cause,
+                ))
+            })
+    }
+
+    pub async fn catalog_at(&self, moment: Timestamp) -> Result<Rc<Catalog>, TxnError> {
         self.read_at(moment, async |txn| Ok(self.history.catalog(txn).await?))
             .await
     }

@@ -382,18 +382,12 @@ impl Relation {
 
     /// Ends a feed that has no right way to tell of `commit`.
     pub fn unsendable(&self, commit: Timestamp, cause: &str) -> SqlError {
-        let message = format!(
-            "cannot send the changes to table \"{}\": {cause}",
-            self.name
-        );
-        let hint = format!(
-            "Start again from a new slot's snapshot, or read up to {}, mend the copy, and advance the slot to {}, which passes over this whole transaction.",
-            crate::lsn::of_commit(commit),
-            crate::lsn::after(commit)
-        );
-        SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
-            .with_table(&self.name)
-            .with_hint(hint)
+        unsendable(
+            SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+            &self.name,
+            commit,
+            cause,
+        )
     }
 
     /// The old row of an update, if the consumer needs it to find the row.
@@ -404,6 +398,18 @@ impl Relation {
                 || key.any(|it| !old[it.position].is_identical(&new[it.position]))
         })
     }
+}
+
+pub fn unsendable(state: SqlState, table: &str, commit: Timestamp, cause: &str) -> SqlError {
+    let message = format!("cannot send the changes to table \"{table}\": {cause}");
+    let hint = format!(
+        "Start again from a new slot's snapshot, or read up to {}, mend the copy, and advance the slot to {}, which passes over this whole transaction.",
+        crate::lsn::of_commit(commit),
+        crate::lsn::after(commit)
+    );
+    SqlError::new(state, message)
+        .with_table(table)
+        .with_hint(hint)
 }
 
 struct Rearranged<'a>(&'a [Value], &'a [usize]);

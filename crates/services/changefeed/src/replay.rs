@@ -75,6 +75,7 @@ impl<'r, 'a> Replay<'r, 'a> {
     }
 
     async fn give_record(&mut self, record: Record) -> Result<(), TxnError> {
+        self.check_served(record.changed_tables()).await?;
         match record {
             Record::Row {
                 table,
@@ -128,7 +129,7 @@ impl<'r, 'a> Replay<'r, 'a> {
                 Box::pin(self.turn_to_rewrites(table, series, has_new_key)).await?;
             }
             Record::Retyping(_) => drop(self.log.retypings.pop_front()),
-            Record::Complete => {}
+            Record::Complete | Record::Unlogged { .. } => {}
         }
         self.output.flush_if_full().await;
         Ok(())
@@ -242,11 +243,25 @@ impl<'r, 'a> Replay<'r, 'a> {
         Ok(())
     }
 
-    async fn relation(&mut self, table: Oid) -> Result<Option<Rc<Relation>>, TxnError> {
+    async fn adopt_definitions(&mut self) -> Result<(), TxnError> {
         if let Some(catalog) = self.redefined.take() {
             *self.published = Box::pin(self.subscription.published_in(catalog)).await?;
         }
+        Ok(())
+    }
+
+    async fn relation(&mut self, table: Oid) -> Result<Option<Rc<Relation>>, TxnError> {
+        self.adopt_definitions().await?;
         Ok(self.published.relation(table)?)
+    }
+
+    async fn check_served(&mut self, tables: &[Oid]) -> Result<(), TxnError> {
+        for table in tables {
+            self.adopt_definitions().await?;
+            self.subscription
+                .check_served(self.published, *table, self.commit)?;
+        }
+        Ok(())
     }
 
     async fn last_row(&mut self, key: &Key) -> Result<Option<Bytes>, TxnError> {

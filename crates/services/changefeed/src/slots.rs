@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use types::{SqlError, SqlState};
 
+use crate::sightings::Sightings;
 use crate::{Databases, Plugin, whole};
 
 const MAX_NAME_BYTES: usize = 63;
@@ -53,6 +54,9 @@ pub struct Slot {
     /// That in which it was last read or advanced.
     pub generation: Generation,
     pub user: Option<User>,
+    /// From cluster version 7, these are stored after the rest.
+    #[serde(skip)]
+    pub(crate) sightings: Sightings,
 }
 
 /// Whoever has a [`Lease`](crate::Lease) on a slot.
@@ -73,13 +77,18 @@ impl Slot {
     /// `None` if the hold is no slot's.
     pub(crate) fn of(hold: &Hold, now: Timestamp) -> Option<Self> {
         check_name(&hold.name).ok()?;
-        let Stored::First(mut slot) = codec::decode(&hold.detail).ok()?;
+        let mut rest = &hold.detail[..];
+        let Stored::First(mut slot) = codec::take(&mut rest).ok()?;
+        slot.sightings = codec::decode(rest).unwrap_or_default();
         slot.user.take_if(|it| it.until <= now);
         Some(slot)
     }
 
     pub(crate) fn store_in(&self, hold: &mut Hold) {
         hold.detail = codec::encode(&Stored::First(self.clone()));
+        if !self.sightings.is_empty() {
+            codec::encode_into(&self.sightings, &mut hold.detail);
+        }
     }
 }
 
@@ -106,6 +115,7 @@ impl Slots {
                 keeper: temporaries.map(|_| self.client.pid),
                 generation: self.coordinator.generation(),
                 user: None,
+                sightings: Sightings::default(),
             };
             slot.store_in(hold);
         };

@@ -8,7 +8,6 @@ use changes::{Change, Filter, Stream, StreamError};
 use types::{SqlError, SqlState};
 
 use crate::lease::invalidated;
-use crate::net::Relations;
 use crate::{Lease, lsn};
 
 pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -43,10 +42,8 @@ impl<'a> Source<'a> {
         Self::after(self.lease, Timestamp(commit.0 - 1), &self.skipped_tables)
     }
 
-    pub fn skips_any(&self, relations: &Relations) -> bool {
-        self.skipped_tables
-            .iter()
-            .any(|it| relations.contains_key(it))
+    pub fn skips_any(&self, is_wanted: impl Fn(&TableId) -> bool) -> bool {
+        self.skipped_tables.iter().any(is_wanted)
     }
 
     /// The next change, if it has been fetched. Otherwise, how far all have been taken.

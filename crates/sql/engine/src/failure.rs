@@ -280,7 +280,7 @@ impl Failure {
 
     pub(crate) fn newly_published(table: &str) -> Self {
         let error = conflict().with_table(table).with_detail(format!(
-            "Table \"{table}\" became part of a change feed after this transaction changed it."
+            "Table \"{table}\" became part of a change feed, or its publication was altered, after this transaction changed it."
         ));
         let cause = Cause::Conflict;
         Self { error, cause }

@@ -20,6 +20,7 @@ use planner::{KeyChanges, UnloggedWrites};
 use super::draft::overlay;
 use super::news::announce;
 use super::rewrites::Consumers;
+use super::seen_publications::SeenPublications;
 use super::stored::Entry;
 use super::{Draft, Rewrites, Settled};
 use crate::Failure;
@@ -39,6 +40,7 @@ pub struct Logging {
     /// The latest of each table.
     rewrites: Option<Rc<OrdMap<Oid, Rewrites>>>,
     consumers: Option<Rc<Consumers>>,
+    publications: Option<Rc<SeenPublications>>,
 }
 
 /// Some definitions that bear on what is published, and the tables left out of the log before the next.
@@ -46,12 +48,18 @@ pub struct Logging {
 struct Stage {
     defined: OrdMap<Oid, Option<Object>>,
     unlogged: OrdSet<Oid>,
+    /// Those of them that it did not just rewrite.
+    written: OrdSet<Oid>,
 }
 
 impl Logging {
+    fn last_stage(&mut self) -> Option<&mut Stage> {
+        Rc::make_mut(self.stages.as_mut()?).back_mut()
+    }
+
     fn note_unlogged(&mut self, table: Oid, changes: KeyChanges) {
         self.unlogged.note(table, changes);
-        if let Some(stage) = (self.stages.as_mut()).and_then(|it| Rc::make_mut(it).back_mut()) {
+        if let Some(stage) = self.last_stage() {
             stage.unlogged.insert(table);
         }
     }
@@ -62,7 +70,7 @@ impl Logging {
             Some(stage) => drop(stage.defined.insert(oid, object)),
             None => stages.push_back(Stage {
                 defined: OrdMap::unit(oid, object),
-                unlogged: OrdSet::new(),
+                ..Stage::default()
             }),
         }
         self.stages = Some(Rc::new(stages));
@@ -71,8 +79,8 @@ impl Logging {
     fn stages(&self) -> Vector<Stage> {
         self.stages.as_deref().cloned().unwrap_or_else(|| {
             Vector::unit(Stage {
-                defined: OrdMap::new(),
                 unlogged: self.unlogged.iter().map(|it| it.0).collect(),
+                ..Stage::default()
             })
         })
     }
@@ -105,6 +113,41 @@ impl Draft {
 
     pub fn note_unlogged(&mut self, table: Oid, changes: KeyChanges) {
         self.logging.note_unlogged(table, changes);
+        if let Some(stage) = self.logging.last_stage() {
+            stage.written.insert(table);
+        }
+    }
+
+    pub fn note_unlogged_rewrite(&mut self, table: Oid) {
+        self.logging.note_unlogged(table, KeyChanges::default());
+    }
+
+    /// The tables that it has written and not logged, since it last redefined what is published.
+    fn unlogged_of_late(&self) -> Vec<Oid> {
+        let stages = self
+            .logging
+            .stages
+            .as_ref()
+            .filter(|_| self.logging.has_definitions);
+        (stages.and_then(|it| it.back()))
+            .map_or(Vec::new(), |it| it.written.iter().copied().collect())
+    }
+
+    pub fn take_unlogged_of_late(&mut self) -> Vec<Oid> {
+        let tables = self.unlogged_of_late();
+        if let Some(stage) = self.logging.last_stage() {
+            stage.written.clear();
+        }
+        tables
+    }
+
+    /// For a statement that logs anything under this catalog.
+    pub fn note_publications(&mut self, catalog: &Rc<Catalog>) {
+        if !(self.logging.publications.as_ref()).is_some_and(|it| it.has_seen(catalog)) {
+            let mut seen = self.logging.publications.take().unwrap_or_default();
+            Rc::make_mut(&mut seen).add(catalog, |it| self.has_changed(it.oid));
+            self.logging.publications = Some(seen);
+        }
     }
 
     /// Whether a feed will go by this table's versions, so that the log must say nothing of it.
@@ -171,6 +214,12 @@ impl Draft {
             let rewritten = logging.rewrites.iter().flat_map(|it| it.keys().copied());
             check_unpublished(rewritten, &self.over(committed))?;
         }
+        if let Some(seen) = &logging.publications
+            && let Some(table) = (logging.logged.iter().filter_map(|it| committed.table(*it)))
+                .find(|it| seen.differ_for(it, committed))
+        {
+            return Err(Failure::newly_published(&table.name));
+        }
         if !committed.may_log_changes() || logging.unlogged.iter().next().is_none() {
             return Ok(());
         }
@@ -198,6 +247,9 @@ impl Draft {
 
     /// Tells feeds to draw no conclusions from the versions and definitions that it leaves.
     pub(super) async fn close_change_log(&self, txn: &mut Transaction) -> Result<(), Failure> {
+        for table in self.unlogged_of_late() {
+            txn.log_change(&Record::Unlogged { table }.encode()).await?;
+        }
         if self.logging.has_definitions {
             txn.log_change(&Record::Complete.encode()).await?;
         }

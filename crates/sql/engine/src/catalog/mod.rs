@@ -38,6 +38,7 @@ mod premises;
 mod reclaim;
 mod rewrites;
 mod rows;
+mod seen_publications;
 mod sponsor;
 mod stored;
 mod weight;

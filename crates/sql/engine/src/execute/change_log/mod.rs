@@ -161,7 +161,9 @@ impl Context<'_> {
 
     async fn log(&self, record: &Record) -> Result<(), Failure> {
         if let Some(table) = record.written_table() {
-            self.session_state.draft.borrow_mut().note_logged(table);
+            let draft = &mut self.session_state.draft.borrow_mut();
+            draft.note_logged(table);
+            draft.note_publications(&self.run.catalog);
         }
         Ok(self.txn().await.log_change(&record.encode()).await?)
     }
@@ -190,6 +192,10 @@ impl SessionState {
         let (before, after) = (&settled.before, &settled.alteration.catalog);
         if txn.keeps_change_log() {
             let is_wanted = before.may_log_changes() || after.may_log_changes();
+            let unlogged = self.draft.borrow_mut().take_unlogged_of_late();
+            for table in unlogged {
+                txn.log_change(&Record::Unlogged { table }.encode()).await?;
+            }
             let due = (self.draft.borrow_mut()).definitions_to_log(settled, is_wanted);
             for oid in due {
                 let record = Record::definition(after, oid)?;
@@ -221,6 +227,11 @@ impl SessionState {
             .filter(is_emptied)
             .filter(|it| self.logs(it, after, txn));
         let tables = Vec::from_iter(tables.map(|it| it.oid));
+        for table in &tables {
+            let draft = &mut self.draft.borrow_mut();
+            draft.note_logged(*table);
+            draft.note_publications(after);
+        }
         if !tables.is_empty() {
             let options = changefeed::TruncateOptions {
                 restarts_identity: truncate.restarts_identity,

@@ -50,6 +50,7 @@ pub struct Pairs<'a> {
 
 impl<'a, 'c> PlainCopy<'a, 'c> {
     /// `None` if there will be nothing to log. `first` is the table as it was before the transaction.
+    /// Only a table that a feed may give has storage for `differences`.
     pub async fn open(
         cx: &'a Context<'c>,
         [first, from, to]: [&'a Rc<Table>; 3],
@@ -61,7 +62,11 @@ impl<'a, 'c> PlainCopy<'a, 'c> {
             cx.log(&Record::Retyping(retyping(from, values, plain)))
                 .await?;
         }
-        let (true, Some(differences)) = (cx.logs(to).await, differences) else {
+        let (true, Some(differences)) = (cx.txn().await.keeps_change_log(), differences) else {
+            cx.session_state
+                .draft
+                .borrow_mut()
+                .note_unlogged_rewrite(to.oid);
             return Ok(None);
         };
         let earlier = earlier.filter(|it| it.may_be_retold(from, &cx.run.catalog));

@@ -1,0 +1,105 @@
+"""A change of publications makes no feed skip a commit, or give one that it should not."""
+
+from feeds import feed, open_feed
+from rig import case, expect
+
+ORDERS = "CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1); CREATE TABLE other (id int PRIMARY KEY)"
+PUBLISH, DROP, INSERT = "CREATE PUBLICATION books FOR TABLE orders", "DROP PUBLICATION books", "INSERT INTO orders VALUES (2)"
+
+
+def take(names="books", end="NULL"):
+    return f"SELECT count(*) FROM pg_logical_slot_get_binary_changes('reader', {end}, NULL, 'proto_version', '1', 'publication_names', '{names}')"
+
+
+def followed(db, publish=PUBLISH):
+    run = db.session()
+    run(ORDERS, publish)
+    open_feed(run)
+    run(take())
+    return run
+
+
+def expect_to_end(run, names="books"):
+    states = [run.error(take(names)) for _ in range(2)]
+    expect(states == ["42704"] * 2, f"the feed got {states}")
+
+
+@case("lost")
+def a_feed_ends_at_a_commit_between_a_publication_and_its_namesake(db):
+    """Its slot has already passed the drop."""
+    run = followed(db)
+    [(dropped,)] = run(DROP, "SELECT pg_current_wal_lsn()")
+    run(INSERT, PUBLISH, take(end=f"'{dropped}'"))
+    expect_to_end(run)
+
+
+@case("lost")
+def a_feed_ends_at_a_truncation_between_a_publication_and_its_namesake(db):
+    """That leaves no version of a row."""
+    run = followed(db)
+    run(DROP, "TRUNCATE orders", PUBLISH)
+    expect_to_end(run)
+
+
+@case("lost")
+def a_feed_ends_at_a_write_around_which_its_transaction_made_the_publication_anew(db):
+    """The write is in no change log."""
+    run = followed(db)
+    run(f"{DROP}; {INSERT}; {PUBLISH}")
+    expect_to_end(run)
+
+
+@case("lost")
+def a_feed_ends_at_a_commit_from_before_the_publication_that_it_has_changed_to(db):
+    """The one that it gave up would have given that."""
+    run = followed(db)
+    run(INSERT, "CREATE PUBLICATION second FOR ALL TABLES")
+    expect_to_end(run, "second")
+
+
+@case("lost")
+def a_feed_ends_at_an_outbox_row_between_a_publication_and_its_namesake(db):
+    """Open: it leaves neither a version nor a change log."""
+    run = followed(db)
+    run(DROP, f"{INSERT}; DELETE FROM orders WHERE id = 2", PUBLISH)
+    expect_to_end(run)
+
+
+@case("hang", control=False)
+def a_feed_goes_on_if_no_absent_publication_was_relied_on(db):
+    """While one is away its table is only rewritten, and a further one comes after a write to its table."""
+    run = followed(db)
+    run(DROP, "INSERT INTO other VALUES (1)", PUBLISH, f"{DROP}; ALTER TABLE orders ALTER id TYPE bigint; {PUBLISH}")
+    run(DROP, "ALTER TABLE orders ALTER id TYPE int", PUBLISH)
+    messages = run("CREATE PUBLICATION more FOR ALL TABLES", INSERT, take("books, more"))
+    expect(messages == [(4,)], f"the feed has {messages} messages")
+
+
+def delete_across(db, publish, change):
+    """The kinds of edit that the feed has, if the delete's transaction commits."""
+    admin, writer = followed(db, f"{PUBLISH} WITH (publish = '{publish}')"), db.session()
+    writer("BEGIN", "DELETE FROM orders")
+    admin(f"ALTER PUBLICATION books {change}")
+    state = writer.error("COMMIT")
+    return state or [kind for kind, _, _ in feed(admin)]
+
+
+@case("lost")
+def a_delete_is_not_sent_for_deletes_being_published_before_its_commit(db):
+    """It would empty an archive."""
+    outcome = delete_across(db, "insert", "SET (publish = 'insert, delete')")
+    expect(outcome in ("40001", []), f"the outcome is {outcome}")
+
+
+@case("lost")
+def a_delete_is_sent_though_its_table_leaves_the_publication_before_its_commit(db):
+    """It was published when it was made."""
+    outcome = delete_across(db, "insert, delete", "DROP TABLE orders")
+    expect(outcome in ("40001", ["D"]), f"the outcome is {outcome}")
+
+
+@case("hang")
+def a_delete_commits_though_another_table_joins_its_publication(db):
+    """Its own table is given as before."""
+    outcome = delete_across(db, "insert, delete", "SET TABLE other, orders")
+    expect(outcome == ["D"], f"the outcome is {outcome}")

@@ -262,6 +262,19 @@ def a_copy_of_some_rows_that_ran_the_same_rewrite_is_left_as_it_is(db):
         expect_untouched(source, copy, tables)
 
 
+@case("lost", control=False, seconds=300)
+def rows_that_are_too_many_to_order_keep_their_own_columns(db):
+    """Each takes the next one's unique value, and their updates take 140 MB."""
+    with subscribed(db, "CREATE TABLE t (id int PRIMARY KEY, code int NOT NULL UNIQUE, padding text)", "SELECT") as (source, copy):
+        source("INSERT INTO t SELECT n, n, repeat('x', 100000) FROM generate_series(1, 700) n")
+        catch_up(source, copy)
+        copy("ALTER TABLE t ALTER code TYPE bigint, ADD own int", "UPDATE t SET own = id")
+        source("ALTER TABLE t ALTER code TYPE bigint USING code + 1")
+        catch_up(source, copy)
+        right = copy("SELECT count(*) FROM t WHERE own = id AND code = id + 1")
+        expect(right == [(700,)], f"{right} rows are right")
+
+
 EQUAL_ROWS = "(0), (1), (1), (10), (10), (10)"
 TENFOLD = "ALTER n TYPE bigint USING n * 10"
 

@@ -171,9 +171,7 @@ impl Relation {
         match self.name() {
             // These show the verifiers of passwords.
             "pg_authid" | "pg_shadow" => Some(&[]),
-            _ if self.schema.oid == LEDGERLINE.oid => {
-                Some(&[Role::READ_ALL_STATS, Role::READ_ALL_DATA])
-            }
+            _ if self.schema.oid == LEDGERLINE.oid => Some(&[Role::MONITOR, Role::READ_ALL_DATA]),
             _ => None,
         }
     }

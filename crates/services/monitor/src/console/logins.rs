@@ -26,7 +26,9 @@ const MAX_ATTEMPTS_AT_ONCE: usize = 8;
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(8);
 /// The pause between looks at whether a role may still use the console.
 const REVIEW_PAUSE: Duration = Duration::from_secs(5);
-/// A login ends once its page has been closed for this many of those: a quarter of an hour.
+/// How long a request waits for such a look, before it takes the silence for an outage.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A login ends once its page has been closed for this many pauses: a quarter of an hour.
 const MAX_IDLE_REVIEWS: u32 = 180;
 const PIPE_BYTES: usize = 64 << 10;
 
@@ -40,6 +42,8 @@ pub struct Login {
     pub client: Client,
     token: String,
     idle_reviews: Cell<u32>,
+    /// Whether the last look at its role got no verdict. Requests then wait for none, until a review gets one.
+    is_in_outage: Cell<bool>,
 }
 
 #[derive(Deserialize)]
@@ -111,6 +115,7 @@ impl Monitor {
             client,
             token: token.clone(),
             idle_reviews: Cell::default(),
+            is_in_outage: Cell::default(),
         };
         logins.insert(token.clone(), Rc::new(login));
         self.host.spawn(self.clone().review(token.clone()));
@@ -169,6 +174,23 @@ impl Monitor {
         Ok(client)
     }
 
+    /// Fails, and ends the login, if its role has lost the right to the console.
+    pub(super) async fn check_login(&self, login: &Login) -> Result<(), Refusal> {
+        if login.is_in_outage.get() {
+            return Ok(());
+        }
+        let check = check_role(&login.client);
+        match self.host.timeout(CHECK_TIMEOUT, check).await {
+            Ok(Ok(())) => {}
+            Ok(Err(refusal)) if refusal.0.is_client_error() => {
+                self.logins.end(login);
+                return Err(refusal);
+            }
+            Ok(Err(_)) | Err(_) => login.is_in_outage.set(true),
+        }
+        Ok(())
+    }
+
     async fn review(self: Rc<Self>, token: String) {
         loop {
             self.host.sleep(REVIEW_PAUSE).await;
@@ -176,8 +198,9 @@ impl Monitor {
                 return;
             };
             login.idle_reviews.update(|it| it + 1);
-            let is_refused =
-                (check_role(&login.client).await).is_err_and(|it| it.0.is_client_error());
+            let verdict = check_role(&login.client).await;
+            login.is_in_outage.set(verdict.is_err());
+            let is_refused = verdict.is_err_and(|it| it.0.is_client_error());
             if is_refused || login.idle_reviews.get() > MAX_IDLE_REVIEWS {
                 return self.logins.end(&login);
             }
@@ -186,7 +209,7 @@ impl Monitor {
 }
 
 async fn check_role(client: &Client) -> Result<(), Refusal> {
-    let question = "/* console */ SELECT WHERE pg_has_role('pg_read_all_stats', 'USAGE')";
+    let question = "/* console */ SELECT WHERE pg_has_role('pg_monitor', 'USAGE')";
     match client.query_typed(question, &[]).await?.is_empty() {
         true => Err(Refusal(
             StatusCode::FORBIDDEN,

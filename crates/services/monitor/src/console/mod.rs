@@ -118,8 +118,15 @@ impl Monitor {
                 self.logins.end(&*login?);
                 Ok(Value::Null)
             }
-            (&Method::GET, "/api/cluster") => self.overview(&*login?).await,
-            (&Method::GET, "/api/activity") => panels::activity(&*login?).await,
+            (&Method::GET, "/api/cluster") => {
+                let login = login?;
+                Ok(tokio::try_join!(self.check_login(&login), self.overview(&login))?.1)
+            }
+            (&Method::GET, "/api/activity") => {
+                let login = login?;
+                self.check_login(&login).await?;
+                panels::activity(&login).await
+            }
             (&Method::POST, "/api/signal") => {
                 panels::signal(&*login?, body_of(request).await?).await
             }

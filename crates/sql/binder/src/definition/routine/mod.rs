@@ -183,6 +183,9 @@ impl Editor<'_> {
             rows,
         } = &mut routine.traits;
         for option in options {
+            if let Set(name, _) | SetFromCurrent(name, _) | Reset(name) = option {
+                catalog::Setting::check_setter(name, self.rights().is_superuser())?;
+            }
             match option {
                 SecurityDefiner(it) => *is_security_definer = *it,
                 Set(name, _) | SetFromCurrent(name, _)

@@ -80,7 +80,14 @@ Each was weighed against PostgreSQL 15 under default settings. None gives a role
 | A foreign key acts though the child's owner has revoked its own rights | An owner can grant them back. |
 | `CONNECTION LIMIT` is for each coordinator | It gives more sessions, and no more rights. |
 | Sessions outlive a new password, or briefly `NOLOGIN`; column grants outlive a table's grant option; `REPLICATION` reads every table | So it is there. |
+| A cursor is evaluated as the role that first fetches it | A later fetch as another role is refused, and gets none of the rows that were worked out with a definer's rights. |
+| Any role reads the catalogs, takes advisory locks and runs costly queries | So it is there. |
+| The revocation of a read rests on a lease | It is acknowledged only once the lease has run out. Clocks whose rates differ by over 10% are a fault, and no default. |
+| A node could ask for a certificate for any host | [That is mended](bugs/f11-renewal-for-any-host.md). |
 | `--insecure`, and a holder of a node's key | Neither is a default or a role. |
+
+`./dev known-bugs admitted_differences` holds the rows on fields, closed schemas, barriers, foreign keys and cursors to that, and passes on PostgreSQL 15 too.
+There a role with no `CREATE` anywhere read a hidden value through each of three views, by a function in `pg_temp`, which is refused here. The other rows were weighed by reading.
 
 Exhausting the room for definitions, or the OIDs, leaks nothing but can stop others' definitions. That remains.
 

@@ -25,6 +25,12 @@ The case above then passed, the bystander committed, the right stayed gone, and 
 A wait is a lesser harm than the first of those. One more way was weighed: to evict from one object whoever loses a right on another in the same statement.
 That lets a grantor evict anyone, by naming a table of its own beside it.
 
+PostgreSQL 15 was run beside it. There too the grantor waits for an open `ALTER TABLE` or `TRUNCATE`, but not for `LOCK`. Two ways to close that gap were weighed, and not built:
+
+- To evict every holder but the owner and superusers passes the test below. But the owner's `LOCK` is still waited for, and any grantor could fail the transactions of roles that have all their rights from the owner.
+- To let `LOCK` hold a key of its own, and write its version into the latest definition only as it commits. That is the whole fix. But every gate and every other definition
+  must then take both keys, old and new coordinators must exclude each other across finalizing, and a transaction's locked tables would no longer stay as it saw them. It needs a model first.
+
 **Test.** `./dev known-bugs a_grantors_revocation`.
 
 **For users.** Have the object's owner or a superuser revoke instead: that evicts anyone. For a membership, `CREATEROLE` is enough.

@@ -15,6 +15,7 @@ above the bound, some refusal must be later than that, or some attempt go unjudg
 - Nor can it recognise a role's former password, since the client works out its proof with the new salt.
 - To exempt an address that has logged in would exempt the very hosts that an intruder is likeliest to share.
 - To give `28P01` to an attempt that goes unjudged would keep the promise's words, by telling a client that its right password is wrong.
+- To give `53300` whenever the queue is over a second long would bound every wait. But a right password would then be turned away beside 25 failing connections, and not 250.
 - A wait before the exchange would hold up the right password too.
 - Keeping a role's salt and former key when its password changes would let the former password be recognised. But `psql`'s `\password` brings its own salt,
   a password that was never right would still count, and a prompt refusal would tell a guesser the former password.

@@ -112,6 +112,8 @@ pub enum Use {
     Object(Oid, Privileges, Extent),
     /// Reading the system relation of this name, which is reserved to superusers and these roles.
     Reserved(&'static str, &'static [Oid]),
+    /// Having the rights of `owner` inside `routine`.
+    OwnersRights { routine: Oid, owner: Oid },
 }
 
 /// All that a statement must be allowed to do, and all that it was bound by.
@@ -173,6 +175,10 @@ impl Needs {
                     },
                     Use::Reserved(_, groups) if rights.acts_as_any(groups) => {}
                     Use::Reserved(name, _) => return Err(denied_for("table", name)),
+                    Use::OwnersRights { routine, owner } if catalog.lends(routine, owner) => {}
+                    Use::OwnersRights { .. } => {
+                        return Err(denied("permission denied for a routine that has changed"));
+                    }
                 }
             }
         }
@@ -189,6 +195,7 @@ impl Needs {
             }
             Use::Object(oid, ..) => catalog.object(oid).is_some(),
             Use::Reserved(..) => true,
+            Use::OwnersRights { routine, owner } => catalog.lends(routine, owner),
         };
         let is_same = |then: &Rc<View>| {
             let now = catalog.view(then.oid);
@@ -262,6 +269,7 @@ impl Terms {
             Use::Object(oid, Privileges::EXECUTE, _) => then.lends_rights(oid),
             Use::Object(_, privilege, _) => privilege == Privileges::SELECT,
             Use::Reserved(..) => true,
+            Use::OwnersRights { .. } => false,
         };
         // A superuser can become any role that there was.
         if !needs.uses.iter().any(reads) || now.rights(actor.current).is_superuser() {
@@ -285,7 +293,7 @@ impl Terms {
                         rights.require(privilege, &object, extent)?;
                     }
                 }
-                Use::Object(..) => {}
+                Use::Object(..) | Use::OwnersRights { .. } => {}
                 Use::Reserved(_, groups) if rights.acts_as_any(groups) => {}
                 Use::Reserved(name, _) => return Err(denied_for("table", name)),
             }
@@ -302,6 +310,10 @@ impl Terms {
 }
 
 impl Catalog {
+    fn lends(&self, routine: Oid, owner: Oid) -> bool {
+        self.routine(routine).and_then(|it| it.lender()) == Some(owner)
+    }
+
     /// Whether a call of `routine` may read by another role's rights, with no further check of the caller's.
     pub fn lends_rights(&self, routine: Oid) -> bool {
         self.routine(routine).is_some_and(|it| match it.body {

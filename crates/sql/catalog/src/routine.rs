@@ -160,6 +160,12 @@ impl Routine {
         self.traits.stability == Stability::Volatile
     }
 
+    /// Its owner, if a call uses that role's rights. An aggregate uses them to call its functions.
+    pub fn lender(&self) -> Option<Oid> {
+        let lends = self.traits.is_security_definer || self.kind == RoutineKind::Aggregate;
+        lends.then_some(self.owner)
+    }
+
     /// Whether the two differ at most in their comments, and in who may call them.
     pub fn is_like(&self, other: &Self) -> bool {
         let essence = |it: &Self| Self {

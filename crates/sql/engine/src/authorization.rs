@@ -17,7 +17,7 @@
 use std::rc::Rc;
 
 use base::Instant;
-use catalog::{Catalog, Extent, Object, Oid, Permit, Privileges};
+use catalog::{Actor, Catalog, Extent, Object, Oid, Permit, Privileges, Use};
 use coordinator::{CatalogEpoch, Isolation, Transaction};
 use types::{Provenance, SqlError, SqlState};
 
@@ -230,35 +230,18 @@ impl SessionState {
         }
     }
 
-    /// Fails unless a `SECURITY DEFINER` routine, as its snapshot has it, may still have its owner's rights.
-    pub(crate) fn check_definer(
+    /// Notes a right that [`require`](Self::require) has found. If the statement writes, its commit needs that too.
+    pub(crate) fn note_use(
         &self,
-        routine: &catalog::Routine,
-        txn: &Transaction,
-    ) -> Result<(), Failure> {
-        let Some(today) = self.clearance.borrow().judge.clone() else {
-            return Ok(());
-        };
-        let now = today.routine(routine.oid);
-        let is_revoked =
-            now.is_some_and(|it| it.owner != routine.owner || !it.traits.is_security_definer);
-        // As with a view, a body that has been narrowed must not show what it used to.
-        let is_replaced =
-            || txn.has_imported_snapshot() && now.is_none_or(|it| !it.is_like(routine));
-        if !(is_revoked || is_replaced())
-            || self.draft.borrow().has_changed(routine.oid)
-            || today.rights(self.variables.actor().current).is_superuser()
-        {
-            return Ok(());
+        actor: Actor,
+        (any_of, oid): (Privileges, Oid),
+        own: &Rc<Catalog>,
+    ) {
+        let judge = self.judge_or(own);
+        if judge.object(oid).is_some() {
+            let what = Use::Object(oid, any_of, Extent::Whole);
+            self.draft.borrow_mut().note_use(actor, what, &judge);
         }
-        let (kind, name) = (routine.kind.word(), &routine.name);
-        Err(match txn.has_imported_snapshot() {
-            true => catalog::denied(format!(
-                "permission denied for {kind} {name}, which has since changed"
-            ))
-            .into(),
-            false => Failure::redefined_as(kind, name),
-        })
     }
 
     /// Readies an error for the client: logs it if it is a refusal, and leaves out any detail that

@@ -45,6 +45,14 @@ impl AccessChange {
             (None, Some(new)) if new.protection()?.acl.is_some() => {
                 (protection(cluster, new)?, false)
             }
+            (Some(Object::Routine(was)), Some(new @ Object::Routine(is)))
+                if was.traits.is_security_definer != is.traits.is_security_definer =>
+            {
+                let has_ended = was.traits.is_security_definer;
+                let word = if has_ended { "INVOKER" } else { "DEFINER" };
+                let state = format!("{}, SECURITY {word}", protection(cluster, new)?);
+                (state, has_ended)
+            }
             (Some(old), Some(new)) if old.owner() != new.owner() || lists(old) != lists(new) => {
                 (protection(cluster, new)?, is_narrowed(before, old, new))
             }
@@ -153,7 +161,10 @@ fn is_narrowed(before: &Catalog, old: &Object, new: &Object) -> bool {
             && can_lose(grant.grantee)
     };
     // A view reads with its owner's privileges, and a database's owner has `pg_database_owner`'s.
-    let lends_rights = matches!(old, Object::View(_) | Object::Database(_));
+    let lends_rights = match old {
+        Object::Routine(it) => it.lender().is_some(),
+        _ => matches!(old, Object::View(_) | Object::Database(_)),
+    };
     (old.owner() != new.owner() && (lends_rights || old.owner().is_some_and(can_lose)))
         || (lists(old).iter()).any(|(number, acl)| acl.grants().iter().any(|it| loses(*number, it)))
 }

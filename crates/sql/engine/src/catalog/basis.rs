@@ -66,6 +66,17 @@ impl Draft {
         }
     }
 
+    /// The same of a routine that a running statement has come to call.
+    pub fn check_snapshot_suits_routine(&self, oid: Oid, txn: &Transaction) -> Result<(), Failure> {
+        if let Some(view) = self.view_in(txn)
+            && let Some(now) = view.committed.routine(oid)
+            && !view.then.routine(oid).is_some_and(|it| it.is_like(now))
+        {
+            return Err(Failure::redefined_as(now.kind.word(), &now.name));
+        }
+        Ok(())
+    }
+
     /// The same of an index that a running statement has come to name.
     pub fn check_snapshot_suits_index(&self, index: Oid) -> Result<(), Failure> {
         let Some(view) = self.view() else {

@@ -57,7 +57,7 @@ pub use draws::with_sequences;
 pub use image::Image;
 pub use logging::set_decoded_whole;
 pub use occupancy::{Occupancy, Occupant};
-pub use premises::{Intent, Occasion, Preparations, permit_to_call};
+pub use premises::{Intent, Occasion, Preparations};
 pub use reclaim::reclaim_dropped_storage;
 pub use rewrites::{Rewrites, Told};
 pub use rows::{TableRows, duplicate_in};

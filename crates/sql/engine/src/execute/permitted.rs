@@ -119,8 +119,10 @@ impl Executor {
             }
             draft.borrow_mut().rely_on(&plan.permit);
             draft.borrow_mut().note_write();
+        }
+        if !plan.written.is_empty() || matches!(plan.root, Root::Utility) {
             for permit in session_state.calls.permits(plan.permit.catalog()) {
-                draft.borrow_mut().rely_on(&permit);
+                draft.borrow_mut().note_permit(&permit);
             }
         }
         let intent = session_state.intent(session_state.is_in_block, txn);

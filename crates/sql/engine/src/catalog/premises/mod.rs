@@ -33,7 +33,6 @@ use warrant::Warrant;
 
 pub use local_locks::{Intent, Sessions, inquiry};
 pub use preparations::Preparations;
-pub use statement::permit_to_call;
 
 /// Cheap to clone.
 #[derive(Clone, Default)]

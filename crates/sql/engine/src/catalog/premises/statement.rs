@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use catalog::{Actor, Catalog, Extent, Need, Needs, Oid, Permit, Privileges, Terms, Use};
+use catalog::{Actor, Catalog, Need, Needs, Permit, Terms, Use};
 
 use crate::catalog::Draft;
 
@@ -15,22 +15,12 @@ pub(super) struct StatementRights {
     has_written: bool,
     /// Those that it has used before its first write.
     unrelied: Vec<Rc<Terms>>,
-    /// Who has called which routine.
-    calls: Vec<(Actor, Oid)>,
+    /// Those that no plan has foreseen, each with who has used it.
+    unplanned: Vec<(Actor, Use)>,
 }
 
 pub(super) fn is_among(terms: &Terms, all: &[Rc<Terms>]) -> bool {
     all.iter().any(|it| it.is_like(terms))
-}
-
-/// That of one call of `routine`.
-pub fn permit_to_call(actor: Actor, routine: Oid, catalog: &Rc<Catalog>) -> Permit {
-    let what = Use::Object(routine, Privileges::EXECUTE, Extent::Whole);
-    let needs = Needs {
-        uses: [Need { via: None, what }].into(),
-        ..Needs::default()
-    };
-    Permit::new(actor, needs, catalog.clone())
 }
 
 impl Draft {
@@ -51,12 +41,16 @@ impl Draft {
         }
     }
 
-    /// A default or a check may have made the call, of which no statement's permit says anything.
-    pub fn note_call(&mut self, actor: Actor, routine: Oid, catalog: &Rc<Catalog>) {
-        let calls = &mut self.premises.statement.calls;
-        if !calls.contains(&(actor, routine)) && catalog.routine(routine).is_some() {
-            calls.push((actor, routine));
-            self.note_permit(&permit_to_call(actor, routine, catalog));
+    /// For a right of which its statement's permit may say nothing, as when a default calls a routine.
+    pub fn note_use(&mut self, actor: Actor, what: Use, catalog: &Rc<Catalog>) {
+        let unplanned = &mut self.premises.statement.unplanned;
+        if !unplanned.contains(&(actor, what)) {
+            unplanned.push((actor, what));
+            let needs = Needs {
+                uses: [Need { via: None, what }].into(),
+                ..Needs::default()
+            };
+            self.note_permit(&Permit::new(actor, needs, catalog.clone()));
         }
     }
 

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use base::TableId;
-use catalog::{Actor, Catalog, Oid, Permit, Rules};
+use catalog::{
+    Actor, Catalog, Extent, Need, Needs, Oid, Permit, Privileges, RoutineKind, Rules, Use,
+};
 use planner::PlanContext;
 use types::{SqlError, SqlState};
 
@@ -218,10 +220,21 @@ impl Calls {
         let mut calls = Vec::from_iter(self.stack.borrow().iter().filter_map(|it| it.executed));
         calls.sort_by_key(|(actor, routine)| (*routine, actor.current));
         calls.dedup();
-        // A routine may drop itself.
-        calls.retain(|(_, routine)| catalog.routine(*routine).is_some());
-        let permit = |(actor, routine)| crate::catalog::permit_to_call(actor, routine, catalog);
-        calls.into_iter().map(permit).collect()
+        let permit = |(actor, oid)| {
+            // A routine may drop itself.
+            let routine = catalog.routine(oid)?;
+            // A function may have been reached with no name, as through a view.
+            let is_named = routine.kind == RoutineKind::Procedure;
+            let lookup = is_named.then_some((routine.schema, Privileges::USAGE));
+            let uses = lookup.into_iter().chain([(oid, Privileges::EXECUTE)]);
+            let uses = uses.map(|(oid, privilege)| Use::Object(oid, privilege, Extent::Whole));
+            let needs = Needs {
+                uses: uses.map(|what| Need { via: None, what }).collect(),
+                ..Needs::default()
+            };
+            Some(Permit::new(actor, needs, catalog.clone()))
+        };
+        calls.into_iter().filter_map(permit).collect()
     }
 
     pub fn trigger_depth(&self) -> usize {

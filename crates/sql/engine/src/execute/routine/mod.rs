@@ -19,6 +19,7 @@ mod convert;
 mod create_as;
 mod nested;
 mod open_cursor;
+mod owners_rights;
 mod plpgsql;
 mod procedure;
 mod restart;
@@ -340,9 +341,14 @@ impl Nest<'_> {
                 frame.note_execution(actor, routine.oid);
                 // A speculative transaction commits only in its own epoch.
                 if !self.txn.is_speculative() {
-                    let judge = self.session_state.judge_or(&invocation.catalog);
-                    (self.session_state.draft.borrow_mut()).note_call(actor, routine.oid, &judge);
+                    let right = (Privileges::EXECUTE, routine.oid);
+                    (self.session_state).note_use(actor, right, &invocation.catalog);
                 }
+            }
+            if routine.lender().is_some() && !self.txn.is_speculative() {
+                let table = self.firing.map(|it| it.table.oid);
+                let today = self.session_state.judge_or(&invocation.catalog);
+                (self.session_state).take_owners_rights(&routine, table, &today, self.txn)?;
             }
             let compiled = self.executor.routines.compiled(
                 &routine,
@@ -358,9 +364,6 @@ impl Nest<'_> {
             let settings = &routine.traits.settings;
             if definer.is_none() && settings.is_empty() {
                 return self.run_body(&compiled, invocation).await;
-            }
-            if routine.traits.is_security_definer {
-                self.session_state.check_definer(&routine, self.txn)?;
             }
             let today = self.session_state.judge_or(&invocation.catalog);
             let role = definer.map(|it| {

@@ -178,6 +178,17 @@ impl Services<'_> {
         Ok(())
     }
 
+    /// For a call that draws nothing, but whose result the statement may store.
+    fn require_for_value(&self, any_of: Privileges, sequence: Oid) -> Result<(), SqlError> {
+        self.require(any_of, sequence)?;
+        if !self.reader.is_some_and(|it| it.is_speculative()) {
+            let actor = self.session_state.variables.actor();
+            let actor = self.definer.map_or(actor, |it| actor.acting_as(it));
+            (self.session_state).note_use(actor, (any_of, sequence), self.catalog);
+        }
+        Ok(())
+    }
+
     async fn draw(
         &self,
         sequence: &Rc<Sequence>,
@@ -239,7 +250,7 @@ impl Services<'_> {
         let Some(sequence) = self.sequence(operands)? else {
             return Ok(Value::Null);
         };
-        self.require(Privileges::UPDATE, sequence.oid)?;
+        self.require_for_value(Privileges::UPDATE, sequence.oid)?;
         self.session_state.refuse_if_read_only("setval()")?;
         let (number, position) = match operands[1..] {
             [Value::Integer(next), Value::Boolean(false)] => (next, Position::Before(next)),
@@ -271,7 +282,7 @@ impl Services<'_> {
         let Some(sequence) = self.sequence(operands)? else {
             return Ok(Value::Null);
         };
-        self.require(Privileges::SELECT | Privileges::USAGE, sequence.oid)?;
+        self.require_for_value(Privileges::SELECT | Privileges::USAGE, sequence.oid)?;
         let current = (self
             .session_state
             .sequences
@@ -286,7 +297,7 @@ impl Services<'_> {
     pub(super) fn last_value(&self) -> Result<Value, SqlError> {
         let remembered = self.session_state.sequences.borrow();
         let last = (remembered.last).filter(|oid| self.catalog.sequence(*oid).is_some());
-        last.map(|oid| self.require(Privileges::SELECT | Privileges::USAGE, oid))
+        last.map(|oid| self.require_for_value(Privileges::SELECT | Privileges::USAGE, oid))
             .transpose()?;
         let number = last.and_then(|oid| remembered.current.get(&oid).copied());
         (number.map(Value::from)).ok_or_else(|| not_yet_defined("lastval"))

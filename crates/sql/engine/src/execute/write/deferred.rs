@@ -215,10 +215,20 @@ impl Context<'_> {
         let mut firings = firings.into_reader();
         while let Some((_, firing)) = firings.next(self).await? {
             if self.run.catalog.trigger(firing.trigger).is_some() {
+                self.resume_write();
                 Box::pin(self.fire(&firing)).await?;
             }
         }
         Ok(())
+    }
+
+    /// A deferred trigger's rights count with the write that put it off. Those of the last statement need not.
+    fn resume_write(&self) {
+        let mut draft = self.session_state.draft.borrow_mut();
+        if self.session_state.calls.is_at_top() {
+            draft.begin_statement();
+        }
+        draft.note_write();
     }
 
     /// Leaves out those whose foreign keys have been dropped, and adds those of each partition that has

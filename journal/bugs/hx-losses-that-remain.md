@@ -1,6 +1,6 @@
 # The losses that the documents admit, and the suspicions about `recover`
 
-Status: open for copies that are all damaged, and for three lost oracles. The rest have no fix, or are no bug.
+Status: open for copies that are all damaged, and for three lost oracles. The rest have no fix, are mended, or are no bug.
 
 **Found by** a reading of 0.4.0's documents and code.
 
@@ -26,12 +26,15 @@ Neither was attempted. Both are loud, and take the loss of every copy of a group
 - **All three oracles lose their disks.** The data nodes have a map and resolved timestamps, so new oracles could in principle adopt them and go back to one moment. Nothing founds oracles into an existing cluster.
   `known_bugs::recover_brings_back_a_cluster_whose_oracles_have_all_lost_their_disks` is expected to fail.
 
+## Mended
+
+[A recovery that lost nothing gave consumers `55000`](lossless-recovery-stops-consumers.md). That was first dismissed by reading, since such a recovery makes no gap. The reading missed that a slot also goes by the generation.
+
 ## No bug
 
 | suspicion | finding |
 |---|---|
 | A copy that died while the cluster was idle makes `recover` go back too far | By reading: it names the start of the quiet spell. A shard resolves on while anything commits anywhere, so only commits of the last second before the death lie between |
-| A recovery that discards nothing gives consumers `55000` | By reading: one that finds no copy behind makes no gap. One whose file is empty has still lost commits, which only the lost disks had, and which a consumer may have been sent |
 | `recover` hangs if one group waits for a demoted member, and another has only its last copy | It ends: `reinstatements::recover_ends_though_one_shard_waits_for_a_voter_and_another_has_only_its_last_copy` |
 | The scrubber reads no filter blocks | By reading RocksDB: a partition of a filter that cannot be read counts as "may match", so the data blocks answer |
 | `backdate` spins if the oracle fails at once | By reading: `ask_primary` fails only after its whole timeout, and pauses between its attempts |

@@ -4,13 +4,15 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, Host, NodeId, SharedCell, Signal};
-use futures_util::future::select_ok;
+use base::{Address, Generation, Host, NodeId, SharedCell, Signal};
+use futures_util::future::{join_all, select_ok};
 use rpc::{CallError, Links, Server};
 
 use crate::edition::{Edition, Update};
 use crate::map::MAX_WITNESSES;
-use crate::messages::{AskMap, Heartbeat, JOIN_TIMEOUT, Join, News, Setback, TIMEOUT};
+use crate::messages::{
+    AskIncarnation, AskMap, Heartbeat, JOIN_TIMEOUT, Join, News, Setback, TIMEOUT,
+};
 use crate::room::{Room, SharedRoom};
 use crate::{
     ClusterMap, ClusterStatus, Membership, NodeInfo, Refusal, Reporter, Role, Survey, Unavailable,
@@ -149,6 +151,19 @@ impl Client {
     pub async fn status(&self) -> Result<ClusterStatus, Unavailable> {
         let survey = Survey::take(&self.0.links, &self.map().oracles()).await?;
         Ok(survey.status())
+    }
+
+    /// [`Incarnation::lossless_since`](crate::Incarnation::lossless_since), from any oracle that has
+    /// reached the `present` generation. `None` if none answers so.
+    pub async fn lossless_since(&self, present: Generation) -> Option<Generation> {
+        let map = self.map();
+        let ask = |oracle| self.0.links.to(&oracle).call(&AskIncarnation, TIMEOUT);
+        let answers = join_all(map.oracles().into_iter().map(ask)).await;
+        (answers.into_iter().flatten().flatten())
+            .filter(|it| it.cluster == map.cluster() && it.generation >= present)
+            .filter(|it| !it.generation.is_fenced())
+            .map(|it| it.lossless_since())
+            .max()
     }
 
     pub(crate) fn absorb(&self, update: Update) {

@@ -24,8 +24,9 @@ pub struct Incarnation {
     /// A part that was prepared before this, and whose decision is forgotten, is aborted. An operator has
     /// accepted that its transaction may be left in part.
     pub written_off: Timestamp,
-    /// While it is fenced: where each last copy's log ended, before it went on alone. See also [`Self::FORK`]
-    /// and [`Self::unwitnessed_losses`], which are kept here since this struct can gain no field.
+    /// While it is fenced: where each last copy's log ended, before it went on alone. See also [`Self::FORK`],
+    /// [`Self::unwitnessed_losses`] and [`Self::lossless_since`], which are kept here since this struct can
+    /// gain no field.
     pub last_copies: BTreeMap<GroupId, Position>,
 }
 
@@ -62,6 +63,30 @@ impl Incarnation {
     pub fn unwitnessed_losses(&self) -> u32 {
         let count = self.last_copies.get(&Self::UNWITNESSED_LOSSES);
         count.map_or(0, |it| it.index as u32)
+    }
+
+    /// Stays among the last copies until a recovery may have lost commits, from cluster version 7. Its
+    /// index is a generation.
+    const LOSSLESS_SINCE: GroupId = GroupId::COMMITS;
+
+    /// No recovery has lost a commit of this generation, or of a later one.
+    pub fn lossless_since(&self) -> Generation {
+        let noted = self.last_copies.get(&Self::LOSSLESS_SINCE);
+        noted.map_or(self.generation, |it| Generation(it.index))
+    }
+
+    pub fn note_lossless_since(&mut self, Generation(index): Generation) {
+        let noted = Position {
+            index,
+            ..Position::ORIGIN
+        };
+        self.last_copies.insert(Self::LOSSLESS_SINCE, noted);
+    }
+
+    /// Whether the oracle and a shard both go on from last copies, so that neither can show what the other lacks.
+    pub fn lacks_witnesses(&self) -> bool {
+        self.last_copies.contains_key(&GroupId::ORACLE)
+            && self.last_copies.keys().any(|it| it.shard().is_some())
     }
 
     /// Forgets the last copies of a recovery that has ended.

@@ -4,8 +4,8 @@ use simhost::Stream;
 use workload::connection::Error;
 use workload::connection::feed::{Event, Feed};
 
-use crate::cluster::{Cluster, tell, tell_catching};
-use crate::last_copy::{RESOLVING, add_to_every_row, recover};
+use crate::cluster::{Cluster, DATA, ORACLES, integers, tell, tell_catching};
+use crate::last_copy::{RESOLVING, add_to_every_row, fill, recover};
 use crate::whole_books::{fill_two_shards, leave_the_third_behind, lose_the_other_two, run};
 
 async fn open(cluster: &Cluster<'_>, from: u64) -> Result<Feed<Stream>, Error> {
@@ -117,4 +117,40 @@ fn no_consumer_goes_on_across_a_recovery_that_keeps_parts_of_commits() {
         let mut anew = connection.into_feed("anew", 0, "p").await.unwrap();
         assert_eq!(transaction(&mut anew).await.unwrap().0, ["8"; 20]);
     });
+}
+
+/// If two oracles are lost with the data nodes, nothing shows that the last copies lack a commit.
+#[test]
+fn a_consumer_that_names_no_lsn_goes_on_only_if_a_recovery_is_known_to_have_lost_nothing() {
+    let take = "SELECT count(*) FROM pg_logical_slot_get_changes('s', NULL, NULL)";
+    for is_lossless in [true, false] {
+        tell(async move |cluster| {
+            fill(cluster).await;
+            run(
+                cluster,
+                "SELECT pg_create_logical_replication_slot('s', 'test_decoding')",
+            )
+            .await;
+            if !is_lossless {
+                leave_the_third_behind(cluster, &DATA).await;
+                leave_the_third_behind(cluster, &ORACLES).await;
+            }
+            add_to_every_row(cluster).await;
+            run(cluster, take).await;
+            add_to_every_row(cluster).await;
+            cluster.sim.sleep(RESOLVING).await;
+            lose_the_other_two(cluster, &DATA);
+            if !is_lossless {
+                lose_the_other_two(cluster, &ORACLES);
+            }
+            cluster.settled().await;
+            recover(cluster).await;
+            let mut consumer = cluster.connect().await;
+            if is_lossless {
+                assert_eq!(integers(&mut consumer, take).await, [22]);
+            } else {
+                assert!(consumer.query(take).await.unwrap_err().has_code("55000"));
+            }
+        });
+    }
 }

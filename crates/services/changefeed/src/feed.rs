@@ -49,7 +49,7 @@ impl<'a> Feed<'a> {
         history: Rc<dyn History>,
     ) -> Result<Self, TxnError> {
         if options.plugin == crate::Plugin::TestDecoding {
-            // Whoever made it may have died before seeing to this.
+            // It may have been made just as the cluster began to keep change logs.
             lease
                 .slots()
                 .settle_logging(lease.slots().client.database)

@@ -1,7 +1,7 @@
 //! One consumer's use of a slot. It is renewed each second, in the write that advances the slot.
 //!
-//! A lease only keeps a second consumer from starting by mistake. No answer depends on it: two
-//! consumers would each be given every change.
+//! A lease that is not renewed in time may pass to another consumer, who is given the same changes. So a
+//! transaction that has taken any commits only if the slot still bears its lease's token (`advance`).
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use base::{Generation, Signal, Timestamp};
 use changes::Hold;
-use coordinator::TxnError;
+use coordinator::{Interruption, TxnError};
 use types::{Lsn, SqlError, SqlState};
 
 use crate::sightings::Sightings;
@@ -110,7 +110,7 @@ impl Lease {
             return Err(SqlError::new(state, message).into());
         }
         // A recovery takes the slot back too, so only the consumer can tell what it has been given.
-        if from == Lsn(0) && own.generation.get() != generation {
+        if from == Lsn(0) && own.may_have_given_lost_commits(generation).await? {
             let hint = "Commits that it gave may have been discarded. Start from the last LSN that you \
                         have, or call pg_replication_slot_advance(), or make a new slot.";
             let error = problem(
@@ -155,6 +155,11 @@ impl Lease {
         Ok(moment)
     }
 
+    /// Advances and frees the slot among `holds`. `None` if it is no longer this lease's.
+    pub(crate) fn release_in(&self, holds: &mut [Hold], to: Timestamp) -> Option<()> {
+        self.0.store_in(holds, to, None)
+    }
+
     /// Returns once the slot is free, and has advanced as far as was confirmed.
     pub async fn release(&self) -> Result<(), TxnError> {
         self.0.has_ended.set(true);
@@ -189,27 +194,51 @@ impl State {
         }
     }
 
+    async fn may_have_given_lost_commits(&self, present: Generation) -> Result<bool, TxnError> {
+        if self.generation.get() == present {
+            return Ok(false);
+        }
+        let since = self
+            .slots
+            .coordinator
+            .router()
+            .lossless_since(present)
+            .await;
+        let since = since.ok_or(TxnError::Interrupted(Interruption::OracleUnavailable))?;
+        Ok(self.generation.get() < since)
+    }
+
     fn end(&self) {
         self.has_ended.set(true);
         self.ended.notify();
     }
 
+    /// Advances the slot, and keeps it `until` then or else frees it. `None` if it is no longer this lease's.
+    fn store_in(&self, holds: &mut [Hold], to: Timestamp, until: Option<Timestamp>) -> Option<()> {
+        let hold = holds.iter_mut().find(|it| it.name == self.name)?;
+        // A lease that has run out is still good, unless another has been given.
+        let mut slot = Slot::of(hold, Timestamp::ZERO)?;
+        let user = slot.user.take().filter(|it| it.token == self.token)?;
+        let sent = self.sent.get();
+        slot.user = until.map(|until| User {
+            until,
+            sent,
+            ..user
+        });
+        slot.generation = self.generation.get();
+        if self.slots.coordinator.router().cluster_version() >= base::ClusterVersion::V7 {
+            slot.sightings = self.sightings.borrow().clone();
+        }
+        slot.store_in(hold);
+        hold.advance(to.min(sent));
+        Some(())
+    }
+
     /// Advances the slot, and renews the lease unless it has ended. Returns whether the slot was still its.
     async fn save(&self) -> Result<bool, TxnError> {
         let save = |holds: &mut Vec<Hold>, now| {
-            let hold = holds.iter_mut().find(|it| it.name == self.name)?;
-            // A lease that has run out is still good, unless another has been given.
-            let mut slot = Slot::of(hold, Timestamp::ZERO)?;
-            let user = slot.user.as_mut().filter(|it| it.token == self.token)?;
-            (user.until, user.sent) = (now + LIFE, self.sent.get());
-            slot.user.take_if(|_| self.has_ended.get());
-            slot.generation = self.generation.get();
-            if self.slots.coordinator.router().cluster_version() >= base::ClusterVersion::V7 {
-                slot.sightings = self.sightings.borrow().clone();
-            }
-            slot.store_in(hold);
-            hold.advance(self.confirmed.get());
-            Some(())
+            let until = (!self.has_ended.get()).then_some(now + LIFE);
+            self.store_in(holds, self.confirmed.get(), until)
         };
         (self
             .slots

@@ -17,6 +17,7 @@
 //!
 //! This crate knows nothing of sockets or sessions, nor how a catalog is stored.
 
+mod advance;
 mod audience;
 mod command;
 mod decoder;
@@ -42,6 +43,7 @@ mod source;
 mod test_decoding;
 mod whole;
 
+pub use advance::Advance;
 pub use audience::{Audience, Telling};
 pub use command::{Command, SnapshotAction, fuzz};
 pub use feed::{Feed, History, RowPages};

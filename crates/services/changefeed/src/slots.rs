@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base::{Generation, Host, Timestamp, codec};
 use catalog::Oid;
-use changes::{Hold, Holds};
+use changes::{Hold, Holds, Vacancy};
 use coordinator::{Coordinator, TxnError};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -97,12 +97,14 @@ impl Slots {
         Holds::new(&self.coordinator)
     }
 
-    /// Returns the snapshot from which its changes go on.
+    /// Returns the snapshot from which its changes go on. Until it calls `committing`, dropping the call
+    /// leaves no slot. Nor does any error but [`TxnError::OutcomeUnknown`], and a slot that is left is whole.
     pub async fn create(
         &self,
         name: &str,
         plugin: Plugin,
         temporaries: Option<&Temporaries>,
+        committing: impl FnOnce(),
     ) -> Result<Timestamp, TxnError> {
         check_name(name)?;
         let id = self.host.random();
@@ -119,21 +121,50 @@ impl Slots {
             };
             slot.store_in(hold);
         };
-        let created = self.holds().create_with(name, describe).await?;
-        let created =
-            created.ok_or_else(|| problem(SqlState::DUPLICATE_OBJECT, name, "already exists"))?;
-        if let Some(Temporaries(all)) = temporaries {
+        let _in_case_it_fails =
+            (plugin == Plugin::TestDecoding).then(|| self.settle_logging_on_drop());
+        let vacancy = self.vacancy(name, plugin).await?;
+        let temporary = temporaries.map(|Temporaries(all)| {
             let (sender, ended) = oneshot::channel();
-            all.borrow_mut().push((id, sender));
             self.host.spawn(self.clone().keep_temporary(id, ended));
+            (all, sender)
+        });
+        committing();
+        let created = vacancy.fill(describe).await?;
+        // Any other error would say that there is no slot.
+        (self.holds().advance(name, created).await).or(Err(TxnError::OutcomeUnknown))?;
+        if let Some((all, sender)) = temporary {
+            all.borrow_mut().push((id, sender));
         }
-        if plugin != Plugin::TestDecoding {
-            return Ok(created);
+        Ok(created)
+    }
+
+    /// Room for a slot, at a snapshot after which every commit keeps the change log that `plugin` needs.
+    async fn vacancy<'a>(&self, name: &'a str, plugin: Plugin) -> Result<Vacancy<'a>, TxnError> {
+        loop {
+            let mut vacancy = (self.holds().vacancy(name).await?)
+                .ok_or_else(|| problem(SqlState::DUPLICATE_OBJECT, name, "already exists"))?;
+            if plugin == Plugin::TestDecoding && vacancy.txn.keeps_change_log() {
+                let (database, txn) = (self.client.database, &mut vacancy.txn);
+                self.databases.decode_whole(database, true, txn).await?;
+            }
+            if !vacancy.txn.has_changed_rows() {
+                return Ok(vacancy);
+            }
+            match vacancy.txn.commit().await {
+                Ok(_) | Err(TxnError::OutcomeUnknown) => {}
+                Err(error) => return Err(error),
+            }
         }
-        self.settle_logging(self.client.database).await?;
-        let logged_since = self.coordinator.now().await?;
-        self.holds().advance(name, logged_since).await?;
-        Ok(logged_since)
+    }
+
+    fn settle_logging_on_drop(&self) -> oneshot::Sender<()> {
+        let (this, (sender, dropped)) = (self.clone(), oneshot::channel());
+        self.host.spawn(async move {
+            let _never_sent = dropped.await;
+            let _or_with_the_next_slot = this.settle_logging(this.client.database).await;
+        });
+        sender
     }
 
     pub(crate) async fn settle_logging(&self, database: Oid) -> Result<(), TxnError> {
@@ -159,9 +190,17 @@ impl Slots {
         let _or_with_the_next_slot = self.settle_logging(self.client.database).await;
     }
 
-    /// If it `waits`, it does so for as long as the slot is in use.
-    pub async fn drop(&self, name: &str, own: &Temporaries, waits: bool) -> Result<(), TxnError> {
+    /// If it `waits`, it does so for as long as the slot is in use. Until it calls `committing`, dropping
+    /// the call leaves the slot.
+    pub async fn drop(
+        &self,
+        name: &str,
+        own: &Temporaries,
+        waits: bool,
+        committing: impl Fn(),
+    ) -> Result<(), TxnError> {
         let remove = |holds: &mut Vec<Hold>, place, slot: Slot, _| {
+            committing();
             holds.remove(place);
             Ok(slot)
         };

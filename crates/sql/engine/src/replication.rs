@@ -5,12 +5,14 @@ use std::rc::Rc;
 
 use base::{LocalFuture, Timestamp};
 use catalog::{Catalog, Oid, Table};
-use changefeed::{Client, Feed, Given, History, Lease, Options, RowPages, Slots, Temporaries};
+use changefeed::{
+    Advance, Client, Feed, Given, History, Lease, Options, RowPages, Slots, Temporaries,
+};
 use coordinator::{Reader, Transaction};
 use futures_util::stream::try_unfold;
 use types::{Lsn, SqlError};
 
-use crate::catalog::{Catalogs, TableRows};
+use crate::catalog::{Catalogs, Draft, TableRows};
 use crate::effects::Effect;
 use crate::execute::Executor;
 use crate::{Failure, SessionState};
@@ -84,7 +86,18 @@ impl ReplicationState {
 
     /// For an error that has only taken the transaction back to a savepoint.
     pub fn note_error(&self) {
-        (self.has_met_an_error).set(!self.positions.borrow().0.is_empty());
+        self.has_met_an_error.set(self.has_taken_changes());
+    }
+
+    pub fn has_taken_changes(&self) -> bool {
+        !self.positions.borrow().0.is_empty()
+    }
+
+    /// Takes the leases too, so that a retry after a failed commit goes by none that may have been lost.
+    fn take_advance(&self) -> Advance {
+        let (positions, mut leases) = (self.positions.take().0, self.leases.borrow_mut());
+        let moved = leases.extract_if(.., |it| positions.contains_key(it.name()));
+        Advance(moved.map(|it| (it.clone(), positions[it.name()])).collect())
     }
 
     /// Leaves each slot where the transaction found it.
@@ -141,7 +154,26 @@ impl SessionState {
         }
     }
 
-    /// For a transaction that has committed.
+    /// Commits `txn` and moves the slots whose changes it has taken, or does neither.
+    pub(crate) async fn commit_with_slots(
+        &self,
+        catalogs: &Catalogs,
+        draft: Draft,
+        mut txn: Transaction,
+    ) -> Result<Option<Timestamp>, Failure> {
+        let (advance, has_written) = (self.replication.take_advance(), txn.has_changed_rows());
+        if has_written {
+            advance.write_in(&mut txn).await?;
+        }
+        let committed = catalogs.commit(self.database_oid, draft, txn).await?;
+        if !has_written {
+            advance.commit().await?;
+        }
+        self.effects.note(Effect::Committed);
+        Ok(committed)
+    }
+
+    /// For a transaction that has ended. Frees its slots, and moves any that no commit has moved.
     pub(crate) async fn move_slots(&self) {
         self.replication.has_met_an_error.set(false);
         let (leases, positions) = (
@@ -153,7 +185,7 @@ impl SessionState {
                 self.effects.note(Effect::Committed);
                 lease.confirm(moment);
             }
-            // If this fails, the changes come again. An error would say that nothing has committed.
+            // A rollback cannot fail. If this does, changes come again that no commit has taken.
             let _either_way = Box::pin(lease.release()).await;
         }
     }

@@ -12,8 +12,37 @@ use crate::Hold;
 /// They share one row.
 pub const MAX_HOLDS: usize = 64;
 
+const LOCK: Lock = Lock {
+    mode: Mode::Update,
+    aim: Aim::Key,
+    if_held: IfHeld::Wait,
+};
+
 #[derive(Clone)]
 pub struct Holds(Coordinator);
+
+/// Room for one more hold, for as long as a transaction lasts.
+pub struct Vacancy<'a> {
+    pub txn: Transaction,
+    holds: Vec<Hold>,
+    name: &'a str,
+}
+
+impl Vacancy<'_> {
+    /// Commits a hold at the transaction's snapshot. Returns the moment to which it must then be advanced.
+    pub async fn fill(mut self, describe: impl FnOnce(&mut Hold)) -> Result<Timestamp, TxnError> {
+        describe(self.holds.push_mut(Hold {
+            name: self.name.to_owned(),
+            position: self.txn.snapshot(),
+            is_new: true,
+            expires: None,
+            detail: Vec::new(),
+        }));
+        // Data nodes look for new holds when the epoch changes. Until then, none passes this commit.
+        self.txn.changes_catalog();
+        store(self.txn, &self.holds).await
+    }
+}
 
 impl Holds {
     pub fn new(coordinator: &Coordinator) -> Self {
@@ -31,7 +60,17 @@ impl Holds {
         name: &str,
         describe: impl FnOnce(&mut Hold),
     ) -> Result<Option<Timestamp>, TxnError> {
-        let (mut txn, mut holds) = self.lock().await?;
+        let Some(vacancy) = self.vacancy(name).await? else {
+            return Ok(None);
+        };
+        let created = vacancy.fill(describe).await?;
+        self.advance(name, created).await?;
+        Ok(Some(created))
+    }
+
+    /// `None` if the name is taken.
+    pub async fn vacancy<'a>(&self, name: &'a str) -> Result<Option<Vacancy<'a>>, TxnError> {
+        let (txn, holds) = self.lock().await?;
         if holds.iter().any(|it| it.name == name) {
             return Ok(None);
         }
@@ -39,18 +78,7 @@ impl Holds {
             let message = format!("all {MAX_HOLDS} replication slots are in use");
             return Err(SqlError::new(SqlState::CONFIGURATION_LIMIT_EXCEEDED, message).into());
         }
-        describe(holds.push_mut(Hold {
-            name: name.to_owned(),
-            position: txn.snapshot(),
-            is_new: true,
-            expires: None,
-            detail: Vec::new(),
-        }));
-        // Data nodes look for new holds when the epoch changes. Until then, none passes this commit.
-        txn.changes_catalog();
-        let created = store(txn, &holds).await?;
-        self.advance(name, created).await?;
-        Ok(Some(created))
+        Ok(Some(Vacancy { txn, holds, name }))
     }
 
     /// Moves a hold forward to `to`, unless it is further already. Returns whether it exists.
@@ -80,26 +108,32 @@ impl Holds {
         let (txn, before) = self.lock().await?;
         let mut holds = before.clone();
         let outcome = edit(&mut holds, txn.snapshot())?;
-        let was_there = |it: &Hold| {
-            (before.iter()).any(|old| old.name == it.name && old.position <= it.position)
-        };
-        assert!(holds.iter().all(was_there), "a hold only advances");
+        assert_only_advanced(&before, &holds);
         if holds != before {
             store(txn, &holds).await?;
         }
         Ok(outcome)
     }
 
+    /// Has `edit` take effect if and when `txn` commits. That must be soon, since all other edits wait.
+    pub async fn edit_in(
+        txn: &mut Transaction,
+        edit: impl FnOnce(&mut [Hold]) -> Result<(), TxnError>,
+    ) -> Result<(), TxnError> {
+        txn.set_lock_timeout(None);
+        let newest = txn.write(vec![(Hold::key(), Change::Lock(LOCK))]).await?;
+        let before = (newest[0].row()).map_or(Ok(Vec::new()), |it| Hold::decode(it))?;
+        let mut holds = before.clone();
+        edit(&mut holds)?;
+        assert_only_advanced(&before, &holds);
+        write(txn, &holds).await
+    }
+
     /// A transaction during which the holds stay as they are, and those.
     pub async fn lock(&self) -> Result<(Transaction, Vec<Hold>), TxnError> {
-        let lock = Lock {
-            mode: Mode::Update,
-            aim: Aim::Key,
-            if_held: IfHeld::Wait,
-        };
         let mut txn = self.0.begin().await?;
         txn.work_on_newest();
-        txn.write(vec![(Hold::key(), Change::Lock(lock))]).await?;
+        txn.write(vec![(Hold::key(), Change::Lock(LOCK))]).await?;
         txn.refresh().await?;
         let holds = read(&txn).await?;
         Ok((txn, holds))
@@ -113,8 +147,19 @@ async fn read(txn: &Transaction) -> Result<Vec<Hold>, TxnError> {
     Ok(holds)
 }
 
-async fn store(mut txn: Transaction, holds: &[Hold]) -> Result<Timestamp, TxnError> {
+fn assert_only_advanced(before: &[Hold], after: &[Hold]) {
+    let was_there =
+        |it: &Hold| (before.iter()).any(|old| old.name == it.name && old.position <= it.position);
+    assert!(after.iter().all(was_there), "a hold only advances");
+}
+
+async fn write(txn: &mut Transaction, holds: &[Hold]) -> Result<(), TxnError> {
     let row = (!holds.is_empty()).then(|| Hold::encode(holds));
     txn.write(vec![(Hold::key(), Change::Put(row))]).await?;
+    Ok(())
+}
+
+async fn store(mut txn: Transaction, holds: &[Hold]) -> Result<Timestamp, TxnError> {
+    write(&mut txn, holds).await?;
     Ok(txn.commit().await?.expect("it has changed a row"))
 }

@@ -15,6 +15,6 @@
 mod holds;
 mod stream;
 
-pub use holds::{Holds, MAX_HOLDS};
+pub use holds::{Holds, MAX_HOLDS, Vacancy};
 pub use protocol::gc::NamedHold as Hold;
 pub use stream::{Batch, Change, Filter, Stream, StreamError};

@@ -27,6 +27,7 @@ mod retries;
 mod rival_definitions;
 mod routines;
 mod sequences;
+mod slots;
 mod sorted_batches;
 mod statistics;
 mod table_locks;

@@ -63,6 +63,9 @@ impl Fence {
             let earliest = next.last_copies.entry(group).or_insert(end);
             *earliest = end.min(*earliest);
         }
+        if !self.is_up() && is_of_version_7(survey) {
+            next.note_lossless_since(self.incarnation.lossless_since());
+        }
         if next != self.incarnation || !self.is_up() {
             next.generation = self.next_generation(survey, true);
             self.enter(next);
@@ -78,13 +81,13 @@ impl Fence {
         next.forget_last_copies(
             next.last_copies.contains_key(&GroupId::ORACLE)
                 && !matches!(judgement, Judgement::Whole)
-                && (survey.map.as_ref())
-                    .is_some_and(|it| it.cluster_version() >= ClusterVersion::V7)
+                && is_of_version_7(survey)
                 && !base::planted!("leap-only-at-last-copies"),
         );
         match judgement {
             Judgement::Pending => unreachable!("a fence is lifted only once it is judged"),
-            Judgement::Whole => {}
+            Judgement::Whole if self.incarnation.lacks_witnesses() || !is_of_version_7(survey) => {}
+            Judgement::Whole => next.note_lossless_since(self.incarnation.lossless_since()),
             Judgement::KeepLater => next.written_off = now,
             Judgement::GoBack(gap) => next.discard(gap),
         }
@@ -176,4 +179,8 @@ impl Admin {
             self.rest(began, PAUSE).await;
         }
     }
+}
+
+fn is_of_version_7(survey: &Survey) -> bool {
+    (survey.map.as_ref()).is_some_and(|it| it.cluster_version() >= ClusterVersion::V7)
 }

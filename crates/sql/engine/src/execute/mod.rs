@@ -151,10 +151,15 @@ impl Executor {
         txn: Transaction,
     ) -> Result<Option<base::Timestamp>, Failure> {
         let draft = session_state.draft.borrow_mut().for_commit();
-        let outcome = self
-            .catalogs
-            .commit(session_state.database_oid, draft, txn)
-            .await;
+        let catalogs = &self.catalogs;
+        let outcome = match session_state.replication.has_taken_changes() {
+            true => Box::pin(session_state.commit_with_slots(catalogs, draft, txn)).await,
+            false => {
+                catalogs
+                    .commit(session_state.database_oid, draft, txn)
+                    .await
+            }
+        };
         session_state.draft.take();
         outcome
     }

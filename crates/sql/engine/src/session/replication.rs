@@ -7,6 +7,7 @@ use types::{Lsn, SqlError, SqlState, Value};
 
 use super::{Block, Session};
 use crate::Failure;
+use crate::effects::Effect;
 
 /// The one row that a command returns, with each column's name.
 pub type NamedRow = Vec<(&'static str, Value)>;
@@ -71,10 +72,13 @@ impl Session {
         let start = self
             .slots()
             .await?
-            .create(name, plugin, temporaries)
+            .create(name, plugin, temporaries, || {
+                self.session_state.shield.raise()
+            })
             .await?;
         self.session_state.audit_slot("created", name);
         if snapshot == SnapshotAction::Use {
+            self.session_state.effects.note(Effect::Committed);
             self.import_snapshot(&start.to_string()).await?;
         }
         let exported = (snapshot == SnapshotAction::Export).then(|| start.to_string());
@@ -105,7 +109,11 @@ impl Session {
 
     pub async fn drop_slot(&self, name: &str, waits: bool) -> Result<(), Failure> {
         let own = &self.session_state.replication.temporaries;
-        self.slots().await?.drop(name, own, waits).await?;
+        let committing = || self.session_state.shield.raise();
+        self.slots()
+            .await?
+            .drop(name, own, waits, committing)
+            .await?;
         self.session_state.audit_slot("dropped", name);
         Ok(())
     }

@@ -6,7 +6,7 @@ use engine::{CommandTag, NamedRow, ResultColumn};
 use types::{Lsn, Type, Value};
 
 use super::Connection;
-use super::statement::{interruptible, interruption};
+use super::statement::{interruptible, interruptible_past, interruption};
 use crate::error::Error;
 use crate::walsender::WalSender;
 use crate::wire::{Bare, Formats};
@@ -40,6 +40,7 @@ impl Connection<'_> {
             return self.send_changes(name, *from, options).await;
         }
         let (host, session) = (&self.service.host, &mut self.session);
+        let shield = session.shield();
         let work = async {
             match command {
                 Command::CreateSlot {
@@ -57,8 +58,14 @@ impl Connection<'_> {
                 _ => session.identify_system().await.map(Some),
             }
         };
-        let row =
-            interruptible(host, work, interruption(host, &self.seat, None), self.input).await?;
+        let row = interruptible_past(
+            &shield,
+            host,
+            work,
+            interruption(host, &self.seat, None),
+            self.input,
+        )
+        .await?;
         row.map_or(Ok(()), |row| self.send_row(row))
     }
 

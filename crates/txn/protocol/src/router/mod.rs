@@ -12,7 +12,7 @@ use std::iter;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, HashMap, Host, ShardId, SharedCell, Slot, SlotRange};
+use base::{Address, Generation, HashMap, Host, ShardId, SharedCell, Slot, SlotRange};
 use rpc::{CallError, Link, Links, Replies, Tag};
 use serde::Serialize;
 use types::{SqlError, SqlState};
@@ -78,6 +78,11 @@ impl Router {
     /// The latest version whose messages and commands may be used.
     pub fn cluster_version(&self) -> base::ClusterVersion {
         self.0.placement.map().cluster_version()
+    }
+
+    /// See [`placement::Client::lossless_since`].
+    pub async fn lossless_since(&self, present: Generation) -> Option<Generation> {
+        self.0.placement.lossless_since(present).await
     }
 
     pub fn route(&self, slot: Slot) -> Route {

@@ -47,6 +47,7 @@ impl Context<'_> {
             operands[0].as_text().unwrap_or_default(),
             &state.replication.temporaries,
         );
+        let committing = || state.shield.raise();
         let (column, position) = match (function, &operands[1..]) {
             (
                 Replication::CreateSlot,
@@ -56,9 +57,10 @@ impl Context<'_> {
                     Value::Boolean(false),
                 ],
             ) => {
-                let start = slots
-                    .create(name, Plugin::named(plugin)?, is_temporary.then_some(own))
-                    .await?;
+                let (plugin, own) = (Plugin::named(plugin)?, is_temporary.then_some(own));
+                let start = slots.create(name, plugin, own, committing).await;
+                state.shield.lower();
+                let start = start?;
                 state.effects.note(Effect::Committed);
                 state.audit_slot("created", name);
                 ("lsn", lsn::after(start))
@@ -76,7 +78,9 @@ impl Context<'_> {
                 if let Some(lease) = state.replication.forget(name) {
                     lease.release().await.map_err(Failure::of_side_effect)?;
                 }
-                slots.drop(name, own, false).await?;
+                let dropped = slots.drop(name, own, false, committing).await;
+                state.shield.lower();
+                dropped?;
                 state.effects.note(Effect::Committed);
                 state.audit_slot("dropped", name);
                 return Ok(void());

@@ -19,5 +19,6 @@ If a write has gone by rewritten keys, the account before it must stand. The dec
   Nor is an account that must stand ordered for a later index. The search leaves such indexes off its plain copies.
 
 **Cost.** A rewrite of a published table stores a further row for each that it changes, and reads the new table once more. Each later step that matters logs the changed rows again.
+In a debug build on a busy machine, 100,000 narrow rows take 1.6 s, against 0.54 s unpublished. The published cost before this fix was not measured.
 
 **Test.** `tests/known-bugs/cases/feed_migrations.py`, of which two cases are expected to fail, and `feed_migration_search.py`.

@@ -33,6 +33,10 @@ pub const FEED: Bill = Bill {
 
 const TABLES: [&str; 2] = ["wallets", "badges"];
 const PAY: &str = "UPDATE wallets SET n = n + $2 WHERE id = $1";
+/// Stands in the copy for a null, at which a rewrite parks one badge while the others move.
+const SPARE: i64 = i64::MIN;
+/// A rewrite's beginning, an update of each badge, and the one that parks.
+const EDITS_IN_A_REWRITE: usize = 5;
 const IN_USE: &str = "55006";
 const INVALIDATED: &str = "55000";
 const NO_SUCH_SLOT: &str = "42704";
@@ -241,7 +245,14 @@ impl Feed {
 impl Copy {
     /// Returns whether the transaction fits, message by message, and leaves the books whole.
     fn apply(&mut self, edits: &[Event]) -> bool {
-        let fits = |edit: &Event| match edit {
+        let has_null = |it: &Change| it.new.iter().flatten().any(Option::is_none);
+        let fits = |(place, edit): (usize, &Event)| match edit {
+            Event::Change(it)
+                if has_null(it)
+                    && (place, edits.len(), &*it.table) != (0, EDITS_IN_A_REWRITE, "badges") =>
+            {
+                false
+            }
             Event::Change(change) => self.change(change) && self.has_distinct_badges(),
             Event::Truncate(tables) => {
                 self.rows.retain(|key, _| !tables.contains(&key.0));
@@ -250,9 +261,10 @@ impl Copy {
             _ => false,
         };
         edits.first() == Some(&Event::Begin)
-            && edits[1..].iter().all(fits)
+            && edits[1..].iter().enumerate().all(fits)
             && self.values("wallets").sum::<i64>() == 0
             && self.values("badges").count() == 3
+            && self.values("badges").all(|it| it != SPARE)
     }
 
     fn change(&mut self, change: &Change) -> bool {
@@ -262,8 +274,8 @@ impl Copy {
             return false;
         };
         let key = (change.table.clone(), id);
-        let had = match change.new.as_ref().and_then(|it| number(it, 1)) {
-            Some(new) => self.rows.insert(key, new),
+        let had = match &change.new {
+            Some(new) => self.rows.insert(key, number(new, 1).unwrap_or(SPARE)),
             None => self.rows.remove(&key),
         };
         let told = change.old.as_ref().and_then(|it| number(it, 1));

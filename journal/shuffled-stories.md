@@ -39,3 +39,15 @@ Of 7,706 fresh seeds, 10 failed. Each was a fault of the harness.
 | 2a03ade3 | spared one role while a member was demoted | Both are always struck: the first at once, and the second as soon as no survivor is demoted. [The rest](bugs/two-nodes-lost-as-a-third-returns.md) is an open bug. |
 | 06bece11 | took any listener for a coordinator | A login must succeed, in ten tries. |
 | 2be44574 | left upkeep out of the costs | An idle second has bounds of its own, and the rounds must fit their span. |
+
+## A second reader's verdicts
+
+The reader had written none of these changes.
+
+| change | verdict | now |
+|---|---|---|
+| Threads start at once in runs that bound an audit | The cause was the harness, but the cure was too wide. With the delay back, 41 seeds with small pages passed. The slowest audits took 85 and 84 ms of the 100 allowed, each of 32 accounts in pages of 100 bytes. | Only runs with 32 accounts and pages of at most 100 bytes are spared the delay. |
+| The load waits out a lease after a troubled founding | Too wide: it also hid every other first write within a dead leader's lease. By default a lease is 200 ms, and a snapshot lives for 6 hours. | It waits only if the lease is at least as long as a snapshot's life. 329 other troubled foundings opened their tables with no wait. |
+| e812be80: the time to settle counts from the map's last change | Right for a second wave of splits, and the total is bounded as before. But any change of the map restarted the clock. | It restarts only if a shard has begun to split since the cluster seemed at rest. |
+| 06bece11: ten tries at a slow login; two tests of the store look only at their own column family | Sound. The login guards against a mistyped address, and must still succeed. The store's tests demand the same count, and that the same damage is found. | Unchanged. |
+| 1f2a7625: at the default level, `DO NOTHING` on a row whose balance then changes no longer demands `40001` | Sound. The statement learns only that the key is taken, which still holds at the later snapshot. The old demand is kept at `REPEATABLE READ`, and new ones cover a deleted row, a moved key, a later read and a condition of `DO UPDATE`. | Unchanged. These stories do not cover a collision on a second unique column. |

@@ -63,11 +63,12 @@ pub fn run_seed(sim: &Sim, only: Option<Fault>, bill: Option<Bill>) -> Result<Su
     let sizes = Random::new(sim.seed().rotate_left(32));
     let mut limits = scenario::draw_limits(&sizes, &mut scenario.layout.settings);
     scenario.draw_fleet(only, &plot, &mut limits);
+    scenario.draw_broken_splits(&plot);
     sim.network().set_limits(limits);
     let computing = scenario::draw_computing(&sizes, &scenario.faults);
     sim.set_computing(computing);
-    if scenario.faults.targets == Targets::OtherCoordinators {
-        // At a row to a page, an audit could spend all of `MAX_AUDIT` on its way to other threads.
+    if scenario.faults.targets == Targets::OtherCoordinators && scenario.has_longest_audits() {
+        // With a delay for each page, an audit could spend all of `MAX_AUDIT` on its way to other threads.
         sim.make_threads_prompt();
     }
     tracing::info!(
@@ -111,9 +112,10 @@ pub(crate) async fn found(sim: &Sim, Scenario { layout, faults, .. }: &Scenario)
         "founding is stuck\n{}",
         cluster.describe()
     );
-    if faults.at_founding {
-        // No write commits within a dead leader's lease, which may be longer than a snapshot's life.
-        sim.sleep(layout.settings.shard.lease).await;
+    let lease = layout.settings.shard.lease;
+    if faults.at_founding && lease >= cluster.history.longest_snapshot {
+        // No write commits within a dead leader's lease, so the first would outlast its snapshot.
+        sim.sleep(lease).await;
     }
     cluster
 }
@@ -378,17 +380,19 @@ impl<'a> Trial<'a> {
 
     /// Waits for the balancer to rest, and then for the replicas to agree.
     ///
-    /// A pause between two waves of moves looks like rest. So the time to agree counts from the
-    /// map's last change, unless that came after the balancer's own time was up.
+    /// A pause between two waves of splits looks like rest. So if another shard splits, the time to
+    /// agree counts from the map's last change, unless that came after the balancer's own time was up.
     async fn settle(&self) -> Result<(), Violation> {
         let rest_deadline = self.sim.now() + MAX_REBALANCING;
         self.await_rebalancing("come to rest", self.cluster.at_rest())
             .await?;
-        let mut version = self.cluster.map().version();
+        let shards_made = || self.cluster.map().shard_ids().count();
+        let (mut version, shards_at_rest) = (self.cluster.map().version(), shards_made());
         let mut deadline = self.sim.now() + MAX_RECOVERY;
         loop {
             self.sim.sleep(SETTLE_POLL).await;
-            if self.cluster.map().version() != version && self.sim.now() < rest_deadline {
+            let is_balancing = shards_made() > shards_at_rest && self.sim.now() < rest_deadline;
+            if is_balancing && self.cluster.map().version() != version {
                 (version, deadline) = (self.cluster.map().version(), self.sim.now() + MAX_RECOVERY);
             }
             let reclaimed = || match self.cluster.history.retention < MAX_RECOVERY / 4 {

@@ -9,12 +9,14 @@ use simhost::{Computing, Random};
 
 use crate::cluster::{Balancing, Layout};
 use crate::faults::{Fault, Faults, Targets};
-use crate::workload::Load;
+use crate::workload::{Load, Mix};
 
 /// Time enough for an ambush, and for all that it demands of the cluster afterwards.
 const AMBUSH_SPAN: Duration = Duration::from_secs(30);
 /// So few that any cluster has relays.
 pub const DIRECT_PEERS: usize = 2;
+/// A row or two that are in doubt fill such a page.
+const TINY_PAGE_BYTES: usize = 100;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -60,12 +62,42 @@ impl Scenario {
         }
     }
 
+    /// Now and then a run whose shards split has some of those splits started afresh, or called off.
+    pub fn draw_broken_splits(&mut self, random: &Random) {
+        if self.faults.splitting && random.chance(0.1) {
+            self.faults.kinds.push(match self.layout.balancing {
+                Some(_) => Fault::CallOffSplit,
+                None => Fault::RestartSplit,
+            });
+        }
+    }
+
+    /// Whether an audit reads the most accounts that a run has, in tiny pages.
+    pub fn has_longest_audits(&self) -> bool {
+        self.load.mix.accounts >= Mix::MAX_ACCOUNTS
+            && self.layout.settings.shard.page_bytes <= TINY_PAGE_BYTES
+    }
+
     /// Makes `fault` the only one, in a cluster that suits it.
     pub fn narrow_to(&mut self, fault: Fault, random: &Random) {
         self.faults = Faults::only(fault);
-        if !Fault::AMBUSHES.contains(&fault) {
-            return;
+        let layout = &mut self.layout;
+        match fault {
+            Fault::RestartSplit => {
+                // The first parcel has every row, and deleted rows soon leave no trace.
+                layout.settings.shard.lot_bytes = shard::Settings::default().lot_bytes;
+                layout.settings.history.retention = Duration::ZERO;
+            }
+            Fault::CallOffSplit => {
+                layout.data_nodes = layout.data_nodes.max(layout.copies + 1);
+                (layout.balancing).get_or_insert_with(|| draw_balancing(random));
+            }
+            _ if Fault::AMBUSHES.contains(&fault) => self.set_ambush(fault, random),
+            _ => {}
         }
+    }
+
+    fn set_ambush(&mut self, fault: Fault, random: &Random) {
         self.span = AMBUSH_SPAN;
         let (layout, whole) = (&mut self.layout, multiraft::Settings::default());
         let replica = &mut layout.settings.replica;
@@ -227,7 +259,7 @@ fn draw_settings(random: &Random) -> Settings {
     vary(random, &mut shard.preview_rows, &[1, 2]);
     vary(random, &mut shard.page_rows, &[3, 10]);
     vary(random, &mut shard.page_locks, &[1, 3]);
-    vary(random, &mut shard.page_bytes, &[100, 400]);
+    vary(random, &mut shard.page_bytes, &[TINY_PAGE_BYTES, 400]);
     vary(
         random,
         &mut history.retention,

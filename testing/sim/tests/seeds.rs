@@ -64,8 +64,13 @@ fn the_fixed_seeds_pass_beside_locked_audits() {
 
 #[test]
 fn the_faults_that_few_seeds_draw_pass() {
-    let repeats = [Fault::RepeatRequests, Fault::RepeatAcrossSplit];
-    on_every_core(Fault::AMBUSHES.into_iter().chain(repeats), |fault| {
+    let others = [
+        Fault::RepeatRequests,
+        Fault::RepeatAcrossSplit,
+        Fault::RestartSplit,
+        Fault::CallOffSplit,
+    ];
+    on_every_core(Fault::AMBUSHES.into_iter().chain(others), |fault| {
         assert_passes(&Search {
             fault: Some(fault),
             ..Search::of(0..SEEDS_FOR_ONE_FAULT)
@@ -110,15 +115,14 @@ fn shortcut(bug: &str) -> Option<Fault> {
         "admit-a-blind-write-twice" | "reuse-a-stay" => Fault::BadNetwork,
         "vote-by-own-old-log" => Fault::LoseLastCopy,
         "import-under-todays-schema" => Fault::StepClock,
-        "decline-too-soon" => Fault::SlowDisk,
         "leave-half-a-snapshot-unmarked" => Fault::InterruptSnapshot,
         "retry-unknown-outcome" | "roll-back-unknown-outcome" => Fault::Maroon,
         "restore-an-old-handover-state"
         | "prepare-without-row-locks"
         | "restart-an-interrupted-write" => Fault::Terminate,
-        "abandon-child-unasked" | "keep-an-earlier-attempt" | "leave-a-child-waiting" => {
-            Fault::HarrySplit
-        }
+        "leave-a-child-waiting" => Fault::HarrySplit,
+        "abandon-child-unasked" => Fault::CallOffSplit,
+        "keep-an-earlier-attempt" => Fault::RestartSplit,
         "trust-messages-of-an-earlier-boot" => Fault::Haunt,
         "draw-off-the-record"
         | "forget-history-that-a-voter-needs"

@@ -212,7 +212,7 @@ impl Saboteur {
             .await;
     }
 
-    async fn order_drain(&self, member: &Member) {
+    pub(super) async fn order_drain(&self, member: &Member) {
         self.drains.borrow_mut().insert(member.name().into());
         let drain = self
             .cluster
@@ -225,9 +225,13 @@ impl Saboteur {
     async fn call_off_drains(&self) {
         let names = self.drains.borrow().clone();
         for name in names {
-            if self.cluster.admin().undrain(&name).await.is_ok() {
-                self.drains.borrow_mut().remove(&name);
-            }
+            self.call_off_drain(&name).await;
+        }
+    }
+
+    pub(super) async fn call_off_drain(&self, name: &str) {
+        if self.cluster.admin().undrain(name).await.is_ok() {
+            self.drains.borrow_mut().remove(name);
         }
     }
 

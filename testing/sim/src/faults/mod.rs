@@ -72,6 +72,10 @@ pub enum Fault {
     ReplaceOracle,
     /// A shard is split, and either side is held up, crashed or deposed at one of the steps.
     HarrySplit,
+    /// A split stalls until rows that it has copied are deleted and collected, and then starts afresh.
+    RestartSplit,
+    /// The map calls a split off, while the parent hears nothing of that and goes on.
+    CallOffSplit,
     /// One link is cut, one way or both.
     CutLink,
     /// A data node reaches all but the oracles.
@@ -147,7 +151,9 @@ impl Faults {
             true => (Targets::OtherCoordinators, vec![Crash, Freeze, Isolate]),
             false => (Targets::Everything, Fault::value_variants().to_vec()),
         };
-        kinds.retain(|it| !Fault::AMBUSHES.contains(it) && *it != LoseRelay);
+        // The scenario adds these where they suit its cluster.
+        kinds.retain(|it| !matches!(it, LoseRelay | RestartSplit | CallOffSplit));
+        kinds.retain(|it| !Fault::AMBUSHES.contains(it));
         random.shuffle(&mut kinds);
         kinds.truncate(random.pick(&[1, 2, 2, 3, 4, 6, kinds.len()]));
         Self {
@@ -271,6 +277,8 @@ impl Saboteur {
             Fault::Vouch => self.vouch().await,
             Fault::ReplaceOracle => self.replace_oracle().await,
             Fault::HarrySplit => self.harry_split().await,
+            Fault::RestartSplit => self.restart_split().await,
+            Fault::CallOffSplit => self.call_off_split().await,
             Fault::LoseRelay => self.lose_relay().await,
             Fault::CutLink => self.cut_link().await,
             Fault::CutOffFromOracles => self.cut_off_from_oracles().await,

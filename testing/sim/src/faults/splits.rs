@@ -53,18 +53,27 @@ impl Saboteur {
         tracing::info!("{order:?}: {child:?}");
     }
 
-    pub(super) async fn harry_split(&self) {
-        let (network, trap) = (&self.cluster.network, self.lay_trap());
+    /// Orders a split. Returns the parent's node and the child's, if it gets as far as `trap`.
+    async fn split_into(&self, trap: &Trap) -> Option<[Member; 2]> {
         self.order_split().await;
         let caught = trap.sprung.wait_for(|| trap.caught.borrow().clone());
-        let Ok(caught) = self.host.timeout(MAX_AMBUSH * 2, caught).await else {
-            return network.release();
-        };
+        let caught = self.host.timeout(MAX_AMBUSH * 2, caught).await.ok()?;
         let named = |name: String| {
             let mut nodes = self.cluster.data_nodes.iter();
             nodes.find(|it| it.name() == name).cloned()
         };
-        let [parent, child] = caught.map(|name| named(name).expect("data nodes split"));
+        Some(caught.map(|name| named(name).expect("data nodes split")))
+    }
+
+    pub(super) async fn harry_split(&self) {
+        let (method, to_pass) = match self.random.below(3) {
+            0 => (Method::Inherit, 0),
+            _ => (Method::Parcel, self.random.pick(&[0, 1, 2, 3, 4, 5, 8, 20])),
+        };
+        let (network, trap) = (&self.cluster.network, self.lay_trap(method, to_pass));
+        let Some([parent, child]) = self.split_into(&trap).await else {
+            return network.release();
+        };
         // So that the rest of the split meets transactions in flight.
         _ = self.host.timeout(MAX_AMBUSH / 2, self.mid_burst()).await;
         let victim = self.random.pick(&[parent.clone(), parent.clone(), child]);
@@ -84,6 +93,43 @@ impl Saboteur {
             5 | 6 => self.cut_undecided(&trap).await,
             _ => self.overtake(&parent, &trap).await,
         }
+    }
+
+    pub(super) async fn restart_split(&self) {
+        let trap = self.lay_trap(Method::Parcel, self.random.pick(&[1, 1, 2, 3]));
+        if let Some([parent, _]) = self.split_into(&trap).await {
+            self.host.sleep(MAX_AMBUSH).await;
+            self.idle(2000).await;
+            (self.cluster.living_data_nodes()).for_each(|it| it.drive().compact());
+            self.kill(&parent);
+            self.idle(300).await;
+            parent.revive();
+        }
+        self.cluster.network.release();
+    }
+
+    pub(super) async fn call_off_split(&self) {
+        let (network, trap) = (&self.cluster.network, self.lay_trap(Method::Parcel, 0));
+        let caught = self.split_into(&trap).await;
+        network.release();
+        let Some([_, child]) = caught else {
+            return;
+        };
+        let is_news = |label| match label {
+            Label::Request(method, _) | Label::Message(method) => {
+                matches!(method, Method::Heartbeat | Method::MapNews)
+            }
+            _ => false,
+        };
+        network.intercept(move |frame| match rpc::labels(frame.bytes).any(is_news) {
+            true => Fate::Lose,
+            false => Fate::Deliver,
+        });
+        // No child is wanted on a node that is draining.
+        self.order_drain(&child).await;
+        self.idle(600).await;
+        network.release();
+        self.call_off_drain(child.name()).await;
     }
 
     pub(super) async fn repeat_across_split(&self) {
@@ -163,11 +209,7 @@ impl Saboteur {
         parent.set_clock_rate(100);
     }
 
-    fn lay_trap(&self) -> Rc<Trap> {
-        let (method, mut to_pass) = match self.random.below(3) {
-            0 => (Method::Inherit, 0),
-            _ => (Method::Parcel, self.random.pick(&[0, 1, 2, 3, 4, 5, 8, 20])),
-        };
+    fn lay_trap(&self, method: Method, mut to_pass: usize) -> Rc<Trap> {
         let trap = Rc::new(Trap::default());
         let set = trap.clone();
         self.cluster.network.intercept(move |frame| {

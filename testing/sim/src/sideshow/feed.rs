@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use futures_util::future::try_join_all;
 use pgclient::feed::{Change, Event, Row, parse_lsn};
 use pgclient::{Connection, Error};
 use simhost::{Random, Stream};
@@ -16,7 +17,7 @@ use tokio::sync::Mutex;
 
 use super::{Bill, Halt, Sideshow, Stage, demand};
 use crate::check::Violation;
-use crate::client::{Failure, Protocol, Request};
+use crate::client::{Client, Failure, Protocol, Request};
 
 pub const FEED: Bill = Bill {
     name: "feed",
@@ -24,7 +25,9 @@ pub const FEED: Bill = Bill {
         "confirm-all-that-was-sent",
         "end-a-transaction-with-its-batch",
         "evict-changes-unnoticed",
+        "keep-the-log-of-what-was-undone",
         "leave-a-spill-out-of-the-tail",
+        "leave-no-gap-for-changes",
         "merge-past-the-slowest-shard",
         "read-only-the-tail",
     ],
@@ -37,6 +40,7 @@ const PAY: &str = "UPDATE wallets SET n = n + $2 WHERE id = $1";
 const SPARE: i64 = i64::MIN;
 /// A rewrite's beginning, an update of each badge, and the one that parks.
 const EDITS_IN_A_REWRITE: usize = 5;
+const PAYERS_AT_ONCE: u64 = 4;
 const IN_USE: &str = "55006";
 const INVALIDATED: &str = "55000";
 const NO_SUCH_SLOT: &str = "42704";
@@ -135,6 +139,24 @@ impl Feed {
         for requests in requests.chunks(random.pick(&[1, 4, 4])) {
             stage.client.send(requests, protocol).await.last()?;
         }
+        Ok(())
+    }
+
+    /// Commits that reach one coordinator together are decided together, and have the closest LSNs.
+    async fn pay_at_once(&self, stage: &Stage<'_>) -> Result<(), Halt> {
+        let connect = |_| stage.cluster.connect(stage.coordinator);
+        let payers = try_join_all((0..PAYERS_AT_ONCE).map(connect)).await;
+        // A coordinator that is stopping turns newcomers away.
+        let mut payers = payers.or(Err(Failure::Disconnected))?;
+        let pay = async |payer: &mut Client| {
+            let low = stage.random.within(1..=self.wallets - 1) as i64;
+            let requests = [
+                Request::new(PAY, [low, -1]),
+                Request::new(PAY, [low + 1, 1]),
+            ];
+            payer.send(&requests, Protocol::Extended).await.last()
+        };
+        try_join_all(payers.iter_mut().map(pay)).await?;
         Ok(())
     }
 
@@ -362,6 +384,7 @@ impl Sideshow for Feed {
             .filter(|_| stage.random.chance(0.5))
         {
             Some(_alone) => self.consume(stage, events).await.map(drop),
+            None if stage.random.chance(0.1) => self.pay_at_once(stage).await,
             None => self.write(stage).await,
         }
     }

@@ -16,7 +16,6 @@ pub const LOCKED_AUDITS: Bill = Bill {
     catches: &[
         "mix-named-keys",
         "overlook-a-key-that-changed",
-        "reserve-an-amount-that-was-read",
         "show-part-of-a-commit",
     ],
     make: LockedAudits::draw,

@@ -13,12 +13,14 @@ mod isolation;
 mod locked_audits;
 mod locks;
 mod migrations;
+mod moving_keys;
 mod payments;
 mod pipelines;
 mod postings;
 mod routines;
 mod savepoints;
 mod sizes;
+mod tills;
 mod troupe;
 mod wages;
 
@@ -58,6 +60,8 @@ pub const BILLS: &[Bill] = &[
     routines::ROUTINES,
     feed::FEED,
     wages::WAGES,
+    tills::TILLS,
+    moving_keys::MOVING_KEYS,
 ];
 
 /// How a sideshow is named and made.

@@ -64,6 +64,9 @@ pub struct Mix {
 }
 
 impl Mix {
+    /// The most accounts that a seed draws.
+    pub const MAX_ACCOUNTS: i64 = 32;
+
     pub fn draw(random: &Random) -> Self {
         use Kind::*;
         let mut kinds = vec![PipelinedTransfer, Audit];
@@ -87,7 +90,7 @@ impl Mix {
             kinds.extend([random.pick(&[PipelinedTransfer, Sale, BlindMedley, Fleeting]); 20]);
         }
         Self {
-            accounts: random.pick(&[2, 4, 8, 16, 32]),
+            accounts: random.pick(&[2, 4, 8, 16, Self::MAX_ACCOUNTS]),
             items: random.pick(&[2, 6, 20]),
             skew: random.pick(&[Skew::Uniform, Skew::Hot, Skew::Zipf]),
             kinds,

@@ -1,6 +1,6 @@
-# A write in `WITH` ran ahead if it assigned a unique column, or its table was written twice
+# A write in `WITH` runs ahead if it assigns a unique column, or its table is written twice
 
-Status: mended
+Status: open, since its fix was undone
 
 **Found by** the developer who [mended the other forms](jx-write-in-with-runs-ahead.md).
 
@@ -9,7 +9,7 @@ Status: mended
 **Cause.** Such a write was not stepped. Our rows come in key order, so stepping would give `23505` to a `SET place = place - 1` that PostgreSQL's heap order lets through.
 That did happen already to a plain `UPDATE` whose trigger or function ran between its rows.
 
-**Fix.** Both are stepped, and the order is chosen: a row whose new key is held waits until the statement has freed it (`engine/src/execute/write/row_order.rs`).
+**The attempt,** in 8fd9e798. Both are stepped, and the order is chosen: a row whose new key is held waits until the statement has freed it (`engine/src/execute/write/row_order.rs`).
 An `UPDATE` thus gives PostgreSQL's answers for a heap in that order. Rows that exchange keys, which PostgreSQL always refuses, go together at the end.
 An `INSERT` whose key another write has yet to free goes at the end of its own write, where PostgreSQL fails if its rows come in that order.
 
@@ -18,8 +18,9 @@ An `INSERT` whose key another write has yet to free goes at the end of its own w
 | Step in key order | It fails statements that work on both servers. |
 | Hold back only the index entries | A function would miss rows through the index. |
 | Run ahead at the first held key | The function still sees rows that it has not been given. |
-| **Let the row wait** | Chosen. |
+| **Let the row wait** | Built, and undone. |
 
-**Test.** `tests/sql/postgres/stepped_writes.slt`, and `a_write_in_with_that_assigns_a_unique_column_keeps_pace_with_its_reader`.
+**Why it was undone.** A tester found two worse bugs in it. `WITH d AS (DELETE ..) INSERT .. ON CONFLICT` met rows that the `DELETE` had yet to reach, and kept one row of four.
+And a row waited with its new values worked out, though its trigger would have mended its key, so a function numbered rows 2, 2, 2. PostgreSQL's manual promises no order for the old bug's statements.
 
-**Cost.** Where routines run between rows, a row that takes a new unique key costs one more read, and the rows that wait count towards the statement's memory. Not timed.
+**Test.** `a_write_in_with_that_assigns_a_unique_column_keeps_pace_with_its_reader` is expected to fail. The end of `tests/sql/postgres/stepped_writes.slt` has the two that any fix must keep right.

@@ -72,6 +72,7 @@ def no_lookup_after_a_lock_minds_an_unrelated_definition(db):
 
 @case("wrong", coordinators=1)
 def a_write_in_with_that_assigns_a_unique_column_keeps_pace_with_its_reader(db):
+    """Such a write runs to its end first, since its unique keys are judged only then."""
     seen = db.session()(
         "CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE); INSERT INTO t VALUES (1, 1), (2, 2), (3, 3)",
         "CREATE FUNCTION moved() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t WHERE code + 0 > 10'",

@@ -51,8 +51,7 @@ impl Planner {
             || self.plan_context.reentry.is_between_rows && returning.is_some()
             || firings.is_some()
             || table.partitioning.is_some();
-        let is_stepped =
-            should_step && returning.is_some() && !matches!(kind, WriteKind::Merge(..));
+        let is_stepped = should_step && returning.is_some() && may_step(&kind, &table, overlap);
         let rewriting = match (must_see_rows, is_stepped) {
             (true, _) => Rewriting::Always,
             (false, true) => Rewriting::OfSeveralRows,
@@ -283,6 +282,21 @@ impl Planner {
             may_repeat,
         })
     }
+}
+
+/// Whether a write can stop between rows without a key being taken before another row has freed it.
+fn may_step(kind: &WriteKind, table: &Table, overlap: Overlap) -> bool {
+    let is_in_a_key = |assignment: &Assignment| {
+        let unique = table.indexes.iter().filter(|it| it.is_unique());
+        table.key.contains(&assignment.column)
+            || (unique.flat_map(|it| it.expressions())).any(|it| reads(it, assignment.column))
+    };
+    !overlap.is_written
+        && match kind {
+            WriteKind::Insert(_) | WriteKind::Delete(_) => true,
+            WriteKind::Update(_, assignments) => !assignments.iter().any(is_in_a_key),
+            WriteKind::Merge(..) => false,
+        }
 }
 
 /// Renumbers its parameters from 0, and lists their old numbers.

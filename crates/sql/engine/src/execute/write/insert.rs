@@ -54,28 +54,14 @@ impl<S: RowSink> Writer<'_, '_, S> {
         Ok(())
     }
 
-    async fn insert_given(&mut self, insert: &Insert, rows: Vec<Row>) -> Result<(), Failure> {
-        let rows = self.complete(insert, rows).await?;
-        self.insert_complete(insert, rows).await
-    }
-
-    /// Gives each row a value for every stored column.
-    pub(super) async fn complete(
-        &self,
-        insert: &Insert,
-        rows: Vec<Row>,
-    ) -> Result<Vec<Row>, Failure> {
-        match &insert.completion {
-            Some(exprs) => Box::pin(self.cx.evaluate(exprs, &rows, self.parameters)).await,
-            None => Ok(rows),
-        }
-    }
-
-    pub(super) async fn insert_complete(
+    pub(super) async fn insert_given(
         &mut self,
         insert: &Insert,
-        rows: Vec<Row>,
+        mut rows: Vec<Row>,
     ) -> Result<(), Failure> {
+        if let Some(completion) = &insert.completion {
+            rows = Box::pin(self.cx.evaluate(completion, &rows, self.parameters)).await?;
+        }
         if let Some(upsert) = &insert.upsert {
             return Box::pin(self.upsert(upsert, rows)).await;
         }

@@ -21,7 +21,6 @@ mod moves;
 mod pace;
 mod references;
 mod row;
-mod row_order;
 mod row_triggers;
 mod stepped;
 mod superseded;
@@ -64,7 +63,6 @@ impl Context<'_> {
             Box::pin(writer.begin_events()).await?;
         }
         match &write.method {
-            _ if writer.must_order_rows() => Box::pin(writer.write_in_order()).await?,
             Method::Insert(insert) => writer.insert(insert).await?,
             Method::Mutate(mutate) => writer.mutate(mutate, parameters).await?,
             // Boxed, so that a write to named keys stays a small future.
@@ -202,8 +200,6 @@ struct Writer<'a, 'c, S> {
     arrivals: Arrivals,
     /// What RETURNING will read, once the changes to these rows have been sent.
     to_return: Vec<Row>,
-    /// Whether those must wait for all of its rows, since the last may exchange their keys.
-    returns_at_end: bool,
     pace: Pace,
     count: u64,
     superseded: Superseded,
@@ -225,7 +221,6 @@ impl<'a, 'c, S: RowSink> Writer<'a, 'c, S> {
             effects: Effects::default(),
             arrivals: Arrivals::default(),
             to_return: Vec::new(),
-            returns_at_end: false,
             pace: Pace::default(),
             count: 0,
             moves: None,
@@ -320,7 +315,7 @@ impl<'a, 'c, S: RowSink> Writer<'a, 'c, S> {
         effects.batch.is_full(rows)
             || effects.arrivals.is_full(rows)
             || effects.departures.len() >= rows
-            || self.to_return.len() >= self.cx.step_rows() && !self.returns_at_end
+            || self.to_return.len() >= self.cx.step_rows()
     }
 
     /// Sends what has gathered, but for arrivals that must wait for the end of the write.

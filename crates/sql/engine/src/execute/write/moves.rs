@@ -91,7 +91,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
     }
 
     /// An entry that cannot be worked out is left for the write itself to refuse.
-    pub(super) fn unique_keys(&self, home: Home<'_>, row: &[Value]) -> Vec<Key> {
+    fn unique_keys(&self, home: Home<'_>, row: &[Value]) -> Vec<Key> {
         let table = home.table();
         let entry = |index: &Index| table.entry(index, row, &self.cx.run.catalog).ok()?;
         let entries = table

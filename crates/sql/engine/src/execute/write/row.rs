@@ -252,12 +252,6 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
 }
 
 impl Context<'_> {
-    pub(super) fn has_parked_removal_of(&self, key: &base::Key) -> bool {
-        let parked = &self.run.after_statement.borrow().parked;
-        let mut changes = parked.iter().flat_map(|it| it.batch.changes());
-        changes.any(|it| it.0 == *key && matches!(it.1, Change::Remove(_) | Change::Put(None)))
-    }
-
     pub(in crate::execute) async fn send_parked(&self) -> Result<(), Failure> {
         let Some(parked) = self.run.after_statement.borrow_mut().parked.take() else {
             return Ok(());

@@ -1,28 +1,36 @@
 //! Runs a write in WITH a row at a time, as its rows are read, so that a routine sees no later ones.
 
-use planner::Write;
+use planner::{Given, Insert, Method, Rewrite, Write};
 
 use super::Writer;
 use super::moves::Moves;
-use super::row_order::RowOrder;
-use crate::execute::{Context, Parameters};
+use crate::execute::{Context, Parameters, Stream};
 use crate::{Failure, RowSink};
 
 /// What a [`Writer`] must remember between two rows. All of its changes have been sent.
 pub struct SteppedWrite {
     parameters: Parameters,
-    order: RowOrder,
-    has_begun: bool,
+    /// Absent if its rows are listed.
+    found: Option<Stream>,
+    steps: usize,
     count: u64,
     moves: Option<Box<Moves>>,
 }
 
 impl SteppedWrite {
     pub fn new(write: &Write, parameters: Parameters) -> Self {
+        let found = match &write.method {
+            Method::Insert(Insert {
+                given: Given::Found(rows),
+                ..
+            })
+            | Method::Rewrite(Rewrite { rows, .. }) => Some(Stream::open(rows, &parameters)),
+            _ => None,
+        };
         Self {
-            order: RowOrder::new(write, &parameters),
             parameters,
-            has_begun: false,
+            found,
+            steps: 0,
             count: 0,
             moves: None,
         }
@@ -37,19 +45,35 @@ impl SteppedWrite {
     ) -> Result<bool, Failure> {
         let mut writer = Writer::new(cx, write, &self.parameters, sink);
         (writer.count, writer.moves) = (self.count, self.moves.take());
-        if !std::mem::replace(&mut self.has_begun, true) {
+        if self.steps == 0 {
             writer.begin_events().await?;
         }
-        let has_row = writer.write_next(&mut self.order).await?;
-        if !has_row {
-            writer.check_moves()?;
+        let rows = match (&mut self.found, &write.method) {
+            (Some(found), _) => found.take(cx, 1).await?,
+            (
+                None,
+                Method::Insert(Insert {
+                    given: Given::Listed(listed),
+                    ..
+                }),
+            ) => match listed.get(self.steps) {
+                Some(exprs) => Some(vec![writer.evaluate_listed(exprs).await?]),
+                None => None,
+            },
+            _ => unreachable!("no other method is stepped"),
+        };
+        let has_row = rows.is_some();
+        match (rows, &write.method) {
+            (Some(rows), Method::Insert(insert)) => writer.insert_given(insert, rows).await?,
+            (Some(rows), Method::Rewrite(rewrite)) => writer.rewrite_rows(rewrite, rows).await?,
+            _ => writer.check_moves()?,
         }
         writer.send_all().await?;
         if !has_row {
             writer.end_events().await?;
             writer.note_if_bulk();
         }
-        (self.count, self.moves) = (writer.count, writer.moves);
+        (self.steps, self.count, self.moves) = (self.steps + 1, writer.count, writer.moves);
         Ok(has_row)
     }
 }

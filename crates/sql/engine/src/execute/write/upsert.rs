@@ -96,10 +96,6 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         upsert: &Upsert,
         mut proposals: Vec<Proposal<'a>>,
     ) -> Result<(), Failure> {
-        if self.is_reentrant() {
-            // Its claims must meet what the statement's other writes have done so far.
-            Box::pin(self.cx.send_parked()).await?;
-        }
         let (mut outcomes, mut races) = (Outcomes::new(), 0);
         while let Some(first) = proposals.first() {
             if races > MAX_RACES {

@@ -20,6 +20,7 @@ use std::fmt::Display;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::{fs, io};
 
@@ -75,6 +76,8 @@ struct Shared {
     files: Arc<Files>,
     /// Held throughout each purge.
     purging: Mutex<()>,
+    /// Set from when a purge is asked for until it has succeeded.
+    is_purge_pending: AtomicBool,
 }
 
 impl Shared {
@@ -109,6 +112,7 @@ impl SharedLog {
             engine: engine.map_err(|error| failure(path, error))?,
             files,
             purging: Mutex::default(),
+            is_purge_pending: AtomicBool::default(),
         });
         let writer = Writer::new(shared.clone(), sealer, sizes)?;
         sync_all(path).map_err(|error| shared.failure(error))?;

@@ -9,7 +9,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use storage::DiskError;
@@ -23,37 +22,34 @@ const PASSES_TO_COPY: usize = 11;
 
 pub struct Purger {
     worker: Worker<()>,
-    is_busy: Arc<AtomicBool>,
+    shared: Arc<Shared>,
 }
 
 impl Purger {
     pub fn start(shared: Arc<Shared>) -> io::Result<Self> {
-        let is_busy = Arc::<AtomicBool>::default();
         let worker = Worker::start(
             "purge",
             Purge {
-                shared,
-                is_busy: is_busy.clone(),
+                shared: shared.clone(),
                 passes: PASSES_TO_COPY,
             },
         )?;
-        Ok(Self { worker, is_busy })
+        Ok(Self { worker, shared })
     }
 
     pub fn is_busy(&self) -> bool {
-        self.is_busy.load(SeqCst)
+        self.shared.is_purge_pending.load(SeqCst)
     }
 
     /// If the purge fails, so does the next write.
     pub fn begin(&self) {
-        self.is_busy.store(true, SeqCst);
+        self.shared.is_purge_pending.store(true, SeqCst);
         drop(self.worker.submit(()));
     }
 }
 
 struct Purge {
     shared: Arc<Shared>,
-    is_busy: Arc<AtomicBool>,
     /// The most that the next purge makes.
     passes: usize,
 }
@@ -62,18 +58,14 @@ impl Work for Purge {
     type Request = ();
 
     fn perform(&mut self, requests: &mut dyn Iterator<Item = ()>) -> Result<(), DiskError> {
-        let Self {
-            shared,
-            is_busy,
-            passes,
-        } = self;
+        let Self { shared, passes } = self;
         requests.for_each(drop);
         let _only_this = shared.exclude_purge();
         let mut passes =
             (0..std::mem::replace(passes, 1)).map(|_| shared.engine.purge_expired_files());
         let last = passes.find(|it| !it.as_ref().is_ok_and(|in_the_way| !in_the_way.is_empty()));
         match last.transpose() {
-            Ok(_) => is_busy.store(false, SeqCst),
+            Ok(_) => shared.is_purge_pending.store(false, SeqCst),
             Err(error) => shared.files.fail(format!("a purge failed: {error}")),
         }
         Ok(())

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::FileExt;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::UNIX_EPOCH;
 
 use base::Term;
@@ -104,8 +105,13 @@ fn a_log_that_is_cut_stays_small() {
     for index in 1..1000 {
         append_singly(&log, index..index + 1);
         write(&log, GROUP, LogChange::CutBefore(index)).unwrap();
+        // Writes do not wait for a purge, so they would outrun one whose thread is starved.
+        while log.shared.is_purge_pending.load(SeqCst) {
+            log.shared.files.check().unwrap();
+            std::thread::yield_now();
+        }
+        assert!(files(&folder).len() < 15);
     }
-    assert!(files(&folder).len() < 15);
 }
 
 #[test]

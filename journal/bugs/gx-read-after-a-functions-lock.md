@@ -9,6 +9,7 @@ Status: mended
 **Cause.** Only a lock in the statement's own text raised a fence for its reads.
 
 **Fix.** The session counts its explicit locks. If a call adds to that count, its caller's later reads are behind a new fence.
+The first fix expected that only of volatile functions. Another tester took the lock beneath a stable one, so now any call counts.
 
 | rejected | why |
 |---|---|

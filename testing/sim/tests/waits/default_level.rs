@@ -176,11 +176,13 @@ fn a_lock_that_a_function_takes_counts_for_its_callers_later_reads() {
         format!("WITH l AS MATERIALIZED (SELECT lock_it()) SELECT ({SUM}) FROM l"),
         "SELECT lock_it() * total()".to_owned(),
         "SELECT total() FROM lock_it()".to_owned(),
+        "SELECT wrapped() * total()".to_owned(),
         format!("INSERT INTO owners SELECT ({SUM}) FROM lock_it() RETURNING id"),
     ];
     for lock in [FOR_UPDATE, ADVISE, "LOCK accounts"] {
         let functions = format!(
             "CREATE FUNCTION lock_it() RETURNS int LANGUAGE sql AS '{lock}; SELECT 1';
+            CREATE FUNCTION wrapped() RETURNS int STABLE LANGUAGE sql AS 'SELECT lock_it()';
             CREATE FUNCTION total() RETURNS bigint STABLE LANGUAGE sql AS '{SUM}'"
         );
         for sql in &statements {

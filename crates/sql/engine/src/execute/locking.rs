@@ -29,7 +29,7 @@ pub struct Locking {
 
 impl Locking {
     pub fn of(plan_context: &PlanContext, txn: &Transaction) -> Option<Box<Self>> {
-        let may_lock = plan_context.takes_explicit_locks || plan_context.reentry.is_between_rows;
+        let may_lock = plan_context.takes_explicit_locks || plan_context.reentry.happens;
         (may_lock && txn.has_fences()).then(Box::default)
     }
 }

@@ -288,6 +288,14 @@ def only_a_dump_may_convert_a_value_by_a_call_of_a_domains_name(db):
         expect(session("SELECT a, f() FROM v") == [(2, 3)], "the casts are lost")
 
 
+@case("promise", coordinators=1)
+def a_call_of_a_domains_name_is_a_cast_if_that_only_relabels_its_value(db):
+    session = db.session()
+    session("CREATE DOMAIN id AS oid", "CREATE DOMAIN relation AS regclass", "CREATE DOMAIN flags AS varbit")
+    found = session("SELECT id('pg_class'::regclass)::text, relation(1259)::text, flags(B'101')::text")
+    expect(found == [("1259", "pg_class", "101")], found)
+
+
 @case("wrong", coordinators=1)
 def a_new_body_calls_an_older_overload_and_not_itself(db):
     """Its routine does not yet exist when its names are looked up."""

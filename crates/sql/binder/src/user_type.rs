@@ -80,12 +80,7 @@ impl Scope<'_> {
         };
         let is_text = |it: Type| it.category() == types::Category::String;
         let converts = (ty.zip(to))
-            .filter(|(from, to)| {
-                !matches!(
-                    (from, to.0),
-                    (Type::Integer, Type::Oid) | (Type::Oid, Type::Integer)
-                )
-            })
+            .filter(|(from, to)| !are_binary_coercible(*from, to.0))
             .is_some_and(|(from, (to, _))| from != to && !is_text(from) && !is_text(to));
         Ok(converts || (ty.is_some() && routines.iter().any(|it| it.signature() == given)))
     }
@@ -261,4 +256,23 @@ pub fn plain_arguments(call: &Call) -> Option<&[Expression]> {
         CallArguments::All(arguments) if is_plain => Some(arguments),
         _ => None,
     }
+}
+
+/// Whether PostgreSQL casts between these two by only giving the value another type. Text is left out.
+fn are_binary_coercible(one: Type, other: Type) -> bool {
+    use Type::{
+        Bit, Integer, Oid, RegClass, RegNamespace, RegProc, RegProcedure, RegRole, RegType, Varbit,
+    };
+    let is_pair = |pair| {
+        matches!(
+            pair,
+            (Bit, Varbit)
+                | (
+                    Integer | Oid,
+                    Oid | RegClass | RegType | RegProc | RegProcedure | RegNamespace | RegRole
+                )
+                | (RegProc, RegProcedure)
+        )
+    };
+    is_pair((one, other)) || is_pair((other, one))
 }

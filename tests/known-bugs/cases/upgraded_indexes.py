@@ -125,3 +125,11 @@ def no_query_reads_an_old_index_whose_function_has_a_variable_like_a_column(db):
     )
     finalize(db)
     expect(db.session()("SELECT id FROM users WHERE norm(alias) = norm('JOSÉ')") == [(1,)], "the index misses the row")
+
+
+@case("wrong", coordinators=1, control=False)
+def a_generated_column_equals_a_call_of_its_function_before_finalizing(db):
+    before_finalize(db, "CREATE DATABASE old")
+    session = db.session(dbname="old")
+    session(*HELPERS, f"CREATE FUNCTION f(int) RETURNS bool {MISTAKES[0]}", "ALTER TABLE t ADD g bool GENERATED ALWAYS AS (f(n)) STORED")
+    expect(session("INSERT INTO t VALUES (2) RETURNING g = f(n)") == [(True,)], "the column differs from the call")

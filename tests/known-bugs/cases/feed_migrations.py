@@ -104,6 +104,25 @@ def a_rewrite_may_precede_the_drop_of_all_that_told_its_rows_apart(db):
     migrate(db, [KEYED, *drop], [LOOSE, *drop])
 
 
+CODED = "PRIMARY KEY, UNIQUE (code)"
+REVERSE, SMALL = "ALTER TABLE T ALTER code TYPE bigint [USING 7 - code]", "ALTER TABLE T ADD CHECK (code < 100)"
+FILL = ["UPDATE T SET note = ''", "ALTER TABLE T ALTER note SET NOT NULL"]
+
+
+@case("hang", control=False, seconds=90)
+def a_later_rule_keeps_no_unique_value_from_being_freed(db):
+    """It refuses a spare value, or the rows as the rewrite left them."""
+    insert, narrow = "INSERT INTO T VALUES (50, 50)", "ALTER TABLE T ALTER code TYPE smallint"
+    steps = [REVERSE, SMALL], [REVERSE, insert, SMALL], [NEXT_ID, insert, SMALL], [REVERSE, insert, narrow], [NEXT_CODE, *FILL]
+    migrate(db, *([CODED, *it] for it in steps), has_using=False, skips="^INSERT|note")
+
+
+@case("hang")
+def a_copy_may_require_what_a_write_filled_after_a_rewrite_of_unique_values(db):
+    """Open: a copy that left out the USING needs those rows before the write, and this one refuses them."""
+    migrate(db, [CODED, NEXT_CODE, *FILL])
+
+
 @case("hang", control=False)
 def a_copy_that_left_out_the_using_follows_a_write_before_a_new_unique_index(db):
     """Open: the write has a new value, which another row of the copy still has as its old one."""

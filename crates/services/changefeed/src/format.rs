@@ -108,6 +108,9 @@ pub enum Part {
     /// Comes before such an update, if a row filter may make an insert of that. It then stands for a
     /// delete of the new row, which a converted copy has already.
     Entry,
+    /// Comes just before an update to or from spare values, and has that end of it. If the table's
+    /// last rules refuse those, the row is deleted and inserted instead.
+    Spare,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -188,7 +188,7 @@ impl<'r, 'a> Replay<'r, 'a> {
         {
             named.old = Some(stored);
         }
-        let edit = match (part, &self.rewritten) {
+        let edit = match (part, &mut self.rewritten) {
             (Part::Whole, _) => relation.edit(old, new)?,
             (Part::Departure | Part::Arrival, _) => self.half(relation, [old, new], part)?,
             (_, Some(rewritten)) => {

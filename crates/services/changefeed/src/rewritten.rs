@@ -6,7 +6,7 @@
 use std::rc::Rc;
 use std::slice::from_ref;
 
-use catalog::{Rule, Table};
+use catalog::{ReplicaIdentity, Rule, Table};
 use types::{Expr, SqlError, Value};
 
 use crate::audience::Replacing;
@@ -23,6 +23,8 @@ pub struct Rewritten {
     /// The columns that the commit leaves `NOT NULL`, and the checks that it leaves, as far as those read what is given.
     required: Vec<usize>,
     checks: Vec<Expr>,
+    /// Is set if the next update is from spare values that those refuse, or else to them.
+    leaves_a_refused_spare: Option<bool>,
     /// Is set while its rows are being replaced, unless nothing is said of that.
     replaced: Option<Replaced>,
 }
@@ -60,6 +62,7 @@ impl Rewritten {
             checks: checks.collect(),
             relation: Rc::new(relation),
             retyped,
+            leaves_a_refused_spare: None,
             replaced: None,
         }
     }
@@ -85,7 +88,7 @@ impl Rewritten {
     }
 
     pub fn give(
-        &self,
+        &mut self,
         rows: [Option<Row>; 2],
         part: Part,
         output: &mut Output,
@@ -95,6 +98,12 @@ impl Rewritten {
         let edit = match part {
             Part::Unconverted | Part::Replacement => {
                 return self.give_replaced([old, new], part, output);
+            }
+            Part::Spare => {
+                let is_refused = old.iter().chain(&new).any(|it| self.refuses(it));
+                self.leaves_a_refused_spare =
+                    (is_refused && relation.mirrors_rows()).then_some(old.is_some());
+                return Ok(());
             }
             // No rewrite changes a column that a publication lists.
             _ if relation.omits_columns => None,
@@ -107,22 +116,33 @@ impl Rewritten {
             Part::Conversion => relation.edit(old, new)?.filter(|it| relation.shows(it)),
             _ => relation.edit(old, new)?,
         };
-        (edit.filter(|it| !self.is_overtaken(it))).inspect(|it| output.edit(relation, it));
+        match (self.leaves_a_refused_spare.take(), edit) {
+            (Some(false), Some(Edit::Update(Some(old), _))) => {
+                output.edit(relation, &Edit::Delete(old))
+            }
+            (Some(true), Some(Edit::Update(_, new))) => {
+                output.edit(relation, &Edit::Delete(new.clone()));
+                output.edit(relation, &Edit::Insert(new));
+            }
+            (_, Some(edit)) if !self.is_overtaken(&edit) => output.edit(relation, &edit),
+            _ => {}
+        }
         Ok(())
     }
 
-    /// Whether it leaves a row in its place, with values that the table's last rules refuse. A copy would
-    /// refuse those too, and a later change must replace or delete that row anyway.
+    /// Whether the table's last rules refuse its row, so that a later change must replace or delete that,
+    /// and no change needs it to find a row or to take a unique value.
     fn is_overtaken(&self, edit: &Edit) -> bool {
-        let Edit::Update(Some(old), new) = edit else {
-            return false;
-        };
-        let fails = |it: &Expr| it.evaluate(new, &[]) == Ok(false.into());
-        if !self.required.iter().any(|at| new[*at].is_null()) && !self.checks.iter().any(fails) {
-            return false;
-        }
-        let key = self.relation.stored_key();
-        !key.is_empty() && key.iter().all(|at| old[*at] == new[*at])
+        let relation = &self.relation;
+        matches!(edit, Edit::Update(Some(old), new)
+            if self.refuses(new) && relation.keeps_key(old, new))
+            && relation.identity != ReplicaIdentity::Full
+            && !relation.may_collide(edit)
+    }
+
+    fn refuses(&self, row: &Row) -> bool {
+        let fails = |it: &Expr| it.evaluate(row, &[]) == Ok(false.into());
+        self.required.iter().any(|at| row[*at].is_null()) || self.checks.iter().any(fails)
     }
 
     fn give_replaced(

@@ -104,8 +104,8 @@ impl Rewrites {
                 // With no key, rows may have become equal.
                 && (table.finding_index().is_some() || told.table.visible_columns().all(is_kept))
                 && told.table.replica_identity == table.replica_identity
-                // A write may have mended a row that a new rule would refuse.
-                && (!told.is_followed || told.table.row_rules.implies(&table.row_rules))
+                // A new rule may refuse a spare value, or a row that a write has mended since.
+                && told.table.row_rules.implies(&table.row_rules)
         })
     }
 }

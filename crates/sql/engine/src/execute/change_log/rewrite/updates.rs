@@ -30,7 +30,8 @@ pub struct Updates<'a, 'c> {
     /// Whether some row's key or unique number has changed.
     renumbers: bool,
     restates: bool,
-    /// Those that take a unique value, each as its old row and then its new.
+    /// Those that take a unique value, each as its old row and then its new. One that
+    /// leaves spare values has a null after those.
     takers: Sorter,
     spares: Spares<'a, 'c>,
 }
@@ -78,9 +79,21 @@ impl<'a, 'c> Updates<'a, 'c> {
                 };
                 let row = event.new.insert(row::encode(&row));
                 waiting.insert(event.frees[0].clone(), row.clone());
+                self.mark_spare(RowEvent {
+                    old: None,
+                    ..event.clone()
+                })
+                .await?;
             } else if part == Part::Arrival {
                 match waiting.remove(&event.frees[0]) {
-                    Some(row) => event.old = Some(row),
+                    Some(row) => {
+                        event.old = Some(row);
+                        self.mark_spare(RowEvent {
+                            new: None,
+                            ..event.clone()
+                        })
+                        .await?;
+                    }
                     // Its update is then for the consumers that are given neither half.
                     None => {
                         self.log_half(RowEvent {
@@ -96,7 +109,15 @@ impl<'a, 'c> Updates<'a, 'c> {
         let rest = std::mem::replace(&mut self.takers, self.log.sorter([]));
         let mut rest = rest.finish().await.map_err(Setback::of_sorter)?;
         while let Some(pair) = rest.next_if(|_| true).await.map_err(Setback::of_sorter)? {
-            self.log_update(self.event(halves(&pair))).await?;
+            let event = self.event(halves(&pair));
+            if pair.len() % 2 == 1 {
+                self.mark_spare(RowEvent {
+                    new: None,
+                    ..event.clone()
+                })
+                .await?;
+            }
+            self.log_update(event).await?;
         }
         Ok(match self.renumbers {
             true => Telling::Rekeying,
@@ -135,10 +156,22 @@ impl<'a, 'c> Updates<'a, 'c> {
     /// Has a row free its unique values now, and take its new ones among the last.
     async fn set_aside(&mut self, [old, new]: [&[Value]; 2]) -> Result<(), Setback> {
         let row = (self.spares.waiting_row(old, new)).ok_or(Setback::MustReplace)?;
+        let mut pair = [&row, new].concat();
         if !are_identical(old, &row) || self.log.has_unique_numbers() {
-            self.log_update(self.event([old, &row])).await?;
+            let event = self.event([old, &row]);
+            self.mark_spare(RowEvent {
+                old: None,
+                ..event.clone()
+            })
+            .await?;
+            self.log_update(event).await?;
+            pair.push(Value::Null);
         }
-        push(&mut self.takers, [&row, new].concat()).await
+        push(&mut self.takers, pair).await
+    }
+
+    async fn mark_spare(&self, end: RowEvent) -> Result<(), Setback> {
+        Ok(self.log.cx.log(&record_of(end, Part::Spare)).await?)
     }
 
     async fn delete(&self, event: RowEvent, [old, new]: [&Row; 2]) -> Result<(), Setback> {
@@ -196,5 +229,6 @@ impl<'a, 'c> Updates<'a, 'c> {
 }
 
 fn halves(pair: &[Value]) -> [&[Value]; 2] {
-    pair.split_at(pair.len() / 2).into()
+    let width = pair.len() / 2;
+    [&pair[..width], &pair[width..2 * width]]
 }

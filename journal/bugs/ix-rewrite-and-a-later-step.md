@@ -14,8 +14,8 @@ If a write has gone by rewritten keys, the account before it must stand. The dec
 
 **Still open.** Each stops the subscriber, and changes nothing there.
 
-- [An update that frees a unique value](ix-later-rule-kept-a-value-taken.md), or by whose row a later one is found, must be sent. A copy that already has a later rule may refuse it.
-- The decoder has no session, so it cannot convert by a user's function.
+- [An update that frees a unique value](ix-later-rule-kept-a-value-taken.md), that moves a row, or by whose row a later one is found, must be sent. A copy that already has a later rule may refuse it.
+- The decoder has no session, so it cannot convert by a user's function, or by one that is not immutable.
 - A write's row has the new values. If the column then becomes unique, a plain copy may still have that value in another row. To send the conversion first would stop a converted copy, whenever the write is what removed the duplicates.
   Nor is an account that must stand ordered for a later index. The search leaves such indexes off its plain copies.
 

@@ -104,6 +104,22 @@ def a_rewrite_may_precede_the_drop_of_all_that_told_its_rows_apart(db):
     migrate(db, [KEYED, *drop], [LOOSE, *drop])
 
 
+@case("wrong", control=False)
+def a_rewrite_is_sent_with_a_column_that_is_no_longer_generated(db):
+    """The copy has worked that out from its old values."""
+    add, drop = "ALTER TABLE T ADD g bigint GENERATED ALWAYS AS (amount * 2) STORED", "ALTER TABLE T ALTER g DROP EXPRESSION"
+    steps = [add, NEXT_ID, drop], [CENTS, add, drop], [CENTS, add]
+    purged = [KEYED, add, NEXT_ID, "DELETE FROM T WHERE code = 3", drop]
+    migrate(db, *([KEYED, *it] for it in steps), [LOOSE, *steps[1]], purged, has_using=False, skips="^DELETE")
+
+
+@case("wrong", control=False)
+def a_column_may_be_generated_once_after_a_write_by_rewritten_keys(db):
+    """Open: the new keys are sent before the write, without that column."""
+    add, drop = "ALTER TABLE T ADD g bigint GENERATED ALWAYS AS (amount * 2) STORED", "ALTER TABLE T ALTER g DROP EXPRESSION"
+    migrate(db, [KEYED, NEXT_ID, "DELETE FROM T WHERE code = 3", add, drop], has_using=False, skips="^DELETE")
+
+
 CODED = "PRIMARY KEY, UNIQUE (code)"
 REVERSE, SMALL = "ALTER TABLE T ALTER code TYPE bigint [USING 7 - code]", "ALTER TABLE T ADD CHECK (code < 100)"
 FILL = ["UPDATE T SET note = ''", "ALTER TABLE T ALTER note SET NOT NULL"]

@@ -337,7 +337,9 @@ impl Relation {
             let own = self.columns.iter().find(|it| it.position == late.position);
             let finds_rows = late.position >= self.stored.columns.len()
                 && (key.is_empty() || key.contains(&late.position));
-            let is_late = is_known(late.position) && (own.is_some() || finds_rows);
+            let was_generated = (self.stored.columns.get(late.position))
+                .is_some_and(|it| matches!(it.source, Source::Generated(_)));
+            let is_late = is_known(late.position) && (own.is_some() || was_generated || finds_rows);
             Some(Column {
                 name: late.name.clone(),
                 is_key: late.is_key,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use base::TableId;
-use catalog::{Catalog, Index, Oid, Publication, Table};
+use catalog::{Catalog, Column, Index, Oid, Publication, Source, Table};
 
 /// Some rewrites of one table, with no write between them that relies on their new values.
 #[derive(Clone)]
@@ -99,7 +99,13 @@ impl Rewrites {
         self.told.as_ref().is_some_and(|told| {
             let is_known = |it: &Index| !it.is_unique() || told.table.index(it.oid).is_some();
             let is_kept = |(at, _): (usize, _)| table.columns[at].is_visible();
+            // A generated column is not sent, and a domain's new rule may refuse a spare value.
+            let is_alike = |(old, new): (&Column, &Column)| {
+                let is_generated = |it: &Column| matches!(it.source, Source::Generated(_));
+                is_generated(old) == is_generated(new) && old.domain_default == new.domain_default
+            };
             table.all_indexes().all(is_known)
+                && told.table.columns.iter().zip(&table.columns).all(is_alike)
                 && told.table.finding_index().map(|it| it.oid) == table.finding_index().map(|it| it.oid)
                 // With no key, rows may have become equal.
                 && (table.finding_index().is_some() || told.table.visible_columns().all(is_kept))

@@ -258,7 +258,8 @@ impl<'a, 'c> RewriteLog<'a, 'c> {
 
     /// Whether even the rows that seem unchanged are to be logged.
     fn restates(&self) -> bool {
-        let unknown = self.visible(&self.rewrites.unknown);
+        let mut unknown = self.visible(&self.rewrites.unknown);
+        unknown.retain(|at| !matches!(self.table.columns[*at].source, Source::Generated(_)));
         self.is_keyed
             && (self.rewrites.restates || unknown.iter().any(|at| !self.identity.contains(at)))
     }

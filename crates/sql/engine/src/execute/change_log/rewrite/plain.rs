@@ -17,7 +17,7 @@ use std::rc::Rc;
 
 use base::{Key, TableId};
 use binder::definition::Plain;
-use catalog::Table;
+use catalog::{Source, Table};
 use changefeed::{Record, Retyping};
 use coordinator::{Change, Reader};
 use types::{Expr, Operation, Service, SqlError, Value, Volatility, row};
@@ -35,6 +35,8 @@ pub struct PlainCopy<'a, 'c> {
     values: &'a [Expr],
     plain: &'a BTreeMap<usize, Plain>,
     visible: Vec<usize>,
+    /// The columns that are worked out again from the others.
+    generated: BTreeMap<usize, &'a Expr>,
     /// Where the old rows' differences are, if they may have any.
     earlier: Option<TableId>,
     rewrites: Rewrites,
@@ -76,6 +78,13 @@ impl<'a, 'c> PlainCopy<'a, 'c> {
             values,
             plain,
             visible: to.visible_columns().map(|it| it.0).collect(),
+            generated: (to
+                .visible_columns()
+                .filter_map(|(at, column)| match &column.source {
+                    Source::Generated(value) => Some((at, value)),
+                    _ => None,
+                }))
+            .collect(),
             earlier: earlier.as_ref().map(|it| it.differences),
             rewrites: earlier.unwrap_or_else(|| Rewrites {
                 series: differences,
@@ -130,23 +139,44 @@ impl<'a, 'c> PlainCopy<'a, 'c> {
         let mut changes = Vec::new();
         for (((old, before), new), key) in old.iter().zip(before).zip(new).zip(keys) {
             let mut differences = Vec::new();
-            for &at in &self.visible {
+            for &at in self
+                .visible
+                .iter()
+                .filter(|at| !self.generated.contains_key(at))
+            {
                 match self.plain_value(at, [old, before], new) {
                     Some(value) if value.is_identical(&new[at]) => {}
                     Some(value) => {
                         self.rewrites.changed.insert(at);
-                        differences.extend([Value::Integer(at as i64), value]);
+                        differences.push((at, value));
                     }
                     None => drop(self.rewrites.unknown.insert(at)),
                 }
             }
             if !differences.is_empty() {
+                self.generate(new, &mut differences);
+                let flat = |(at, value): (usize, Value)| [Value::Integer(at as i64), value];
+                let differences = Vec::from_iter(differences.into_iter().flat_map(flat));
                 let key = beside(key, self.rewrites.differences);
                 changes.push((key, Change::Insert(row::encode(&differences))));
             }
             self.cx.breathe(1);
         }
         Ok(changes)
+    }
+
+    /// Adds what the copy has generated from the values that differ there.
+    fn generate(&mut self, new: &Row, differences: &mut Vec<(usize, Value)>) {
+        let mut plain = new.clone();
+        (differences.iter()).for_each(|(at, value)| plain[*at] = value.clone());
+        for (&at, value) in &self.generated {
+            let value = value.unmarked();
+            match [&plain, new].map(|row| self.cx.services().evaluate_at_once(&value, row, &[])) {
+                [Ok(theirs), Ok(ours)] if theirs.is_identical(&ours) => {}
+                [Ok(theirs), Ok(_)] => differences.push((at, theirs)),
+                _ => drop(self.rewrites.unknown.insert(at)),
+            }
+        }
     }
 
     /// `before` is the `old` row as the copy had it. With `None`, it is taken to have the `new` value.

@@ -120,6 +120,23 @@ def a_column_may_be_generated_once_after_a_write_by_rewritten_keys(db):
     migrate(db, [KEYED, NEXT_ID, "DELETE FROM T WHERE code = 3", add, drop], has_using=False, skips="^DELETE")
 
 
+@case("wrong", control=False)
+def a_copy_that_left_out_the_using_follows_a_change_to_a_domain(db):
+    """It finds its rows by that column."""
+    change = "ALTER TABLE T ALTER id TYPE number [USING id + 100]"
+    migrate(db, [KEYED, "CREATE DOMAIN number AS bigint CHECK (VALUE > 0)", change], [LOOSE, change], has_using=False)
+
+
+@case("wrong")
+def rewrites_are_sent_as_one_though_another_table_is_published_between_them(db):
+    """The first alone would move a row of the copy."""
+    with subscribed(db, "CREATE TABLE t (id int PRIMARY KEY)", "INSERT INTO t VALUES (1), (2)", "FOR TABLE marks, t") as (source, copy):
+        first, second = "ALTER TABLE t ALTER id TYPE bigint USING id + 1", "ALTER TABLE t ALTER id TYPE int USING id * 2 - 3"
+        copy(first, second)
+        source(f"{first}; CREATE TABLE other (); ALTER PUBLICATION books ADD TABLE other; {second}")
+        expect_alike(source, copy, "TABLE t ORDER BY 1")
+
+
 CODED = "PRIMARY KEY, UNIQUE (code)"
 REVERSE, SMALL = "ALTER TABLE T ALTER code TYPE bigint [USING 7 - code]", "ALTER TABLE T ADD CHECK (code < 100)"
 FILL = ["UPDATE T SET note = ''", "ALTER TABLE T ALTER note SET NOT NULL"]

@@ -36,8 +36,13 @@ impl Editor<'_> {
         column.collation = options::collation(collation, ty)?;
         let value = self.converted(table, at, using)?;
         let was = old.columns[at].ty;
+        // The column itself has its old domain's guard until the table is put back.
+        let target = Column {
+            domain_default: self.catalog().domain_default(ty, modifier),
+            ..table.columns[at].clone()
+        };
         let plain = using.map(|_| match types::signature::coercion(was, ty) {
-            Some(_) => Plain::Cast(crate::stored_in(&table.columns[at], Expr::Column(at), was)),
+            Some(_) => Plain::Cast(crate::stored_in(&target, Expr::Column(at), was)),
             None => Plain::Uncastable,
         });
         let conversion = self.conversion(table.oid);

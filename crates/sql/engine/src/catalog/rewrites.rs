@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use base::TableId;
-use catalog::{Catalog, Column, Index, Oid, Publication, Source, Table};
+use catalog::{Catalog, Column, Index, Oid, Publication, PublishedTable, Publishes, Source, Table};
 
 /// Some rewrites of one table, with no write between them that relies on their new values.
 #[derive(Clone)]
@@ -34,8 +34,8 @@ pub struct Rewrites {
     pub told: Option<Told>,
 }
 
-/// Each publication of a table, with the table or ancestor as which it gives that.
-pub type Publishing = Vec<(Rc<Publication>, Oid)>;
+/// Each publication of a table: what it gives, as which table or ancestor, and what narrows that.
+pub type Publishing = Vec<(Oid, Publishes, Oid, Option<PublishedTable>)>;
 
 /// How some rewrites were last logged.
 #[derive(Clone)]
@@ -81,7 +81,10 @@ impl Consumers {
 
 impl Rewrites {
     pub fn publishing_of(table: &Rc<Table>, catalog: &Catalog) -> Publishing {
-        let way = |it: &Rc<Publication>| Some((it.clone(), catalog.published_as(it, table)?.0.oid));
+        let way = |it: &Rc<Publication>| {
+            let (named, entry) = catalog.published_as(it, table)?;
+            Some((it.oid, it.publishes, named.oid, entry.cloned()))
+        };
         catalog.publications().filter_map(way).collect()
     }
 

@@ -1,6 +1,6 @@
 # The losses that the documents admit, and the suspicions about `recover`
 
-Status: open for copies that are all damaged, and for three lost oracles. The rest have no fix, are mended, or are no bug.
+Status: nothing is open. One is mended, two would be features, and the rest have no fix or are no bug.
 
 **Found by** a reading of 0.4.0's documents and code.
 
@@ -17,9 +17,14 @@ Each has a twin that no node can tell from it, and in which a promise demands ju
 | An old disk is the last copy of a split's child, and has no slots | None is needed. The parent let the rows go only once all three copies had them, so all three were lost. `recover` says so |
 | An image of the operator's disk from before the founding lets `init` found again that day | The first founding. [See its entry](fx-init-among-impostors.md) |
 
-## Open
+## Beyond the promises
 
-Neither was attempted. Both are loud, and take the loss of every copy of a group. A backup serves.
+Both are loud, and take the loss of every copy of a group. A backup serves. No promise covers either, so a cure is a feature, and none was built:
+
+- Commits are promised to survive the loss of one node, and `recover` that of two of a group's three disks. A damaged store is refilled "from the others". If those are damaged too, the promise is only that nothing damaged is served and no copy is given up, which holds.
+- The procedure for having "only the data nodes' folders" puts those back under the cluster's own oracles. It does not found new ones.
+
+What each cure would take:
 
 - **Every copy of a shard is damaged, each in another block.** All three are kept, and serve what they can read. To join them, one snapshot must be pieced together from several replicas at one index of the log, and a store would have to name the damaged keys, where it now names only groups.
   `known_bugs::copies_that_are_all_damaged_are_repaired_from_each_other` is expected to fail.

@@ -313,7 +313,10 @@ impl Cluster {
 
     pub async fn commit_in(&self, place: usize, nodes: &[usize]) {
         loop {
-            let leader = || nodes.iter().find_map(|&node| self.leadership(node, place));
+            // One that is handing over refuses at once, so to ask it again would let no time pass.
+            let current =
+                |&node: &usize| self.leadership(node, place).filter(Leadership::is_current);
+            let leader = || nodes.iter().find_map(current);
             if self.propose(&self.sim.wait_for(leader).await).await.is_ok() {
                 return;
             }

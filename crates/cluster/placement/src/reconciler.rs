@@ -28,7 +28,7 @@ const OUTAGE_TIMEOUT: u32 = 10;
 
 pub(crate) struct Reconciler {
     settings: Settings,
-    /// For how long each active node has not been heard, as far as that counts against it.
+    /// For how long each active or draining node has not been heard, as far as that counts against it.
     silences: BTreeMap<NodeId, Duration>,
     gauge: Gauge,
     room: crate::Room,
@@ -96,14 +96,19 @@ impl Reconciler {
             span
         };
         let longer = |node| (node, self.silences.get(&node).map_or(span, |it| *it + span));
-        self.silences = silent.into_iter().map(longer).collect();
+        let draining = standing(Standing::Draining).filter(|it| !is_up(it));
+        self.silences = silent.into_iter().chain(draining).map(longer).collect();
 
         let overdue = self.silences.iter();
         let overdue = overdue.filter(|(_, silence)| **silence >= self.settings.replace_after);
         let stand = |node, from, to| Change::Stand { node, from, to };
-        let overdue = Vec::from_iter(overdue.map(|(&node, _)| node));
+        let (overdue, gone): (Vec<_>, Vec<_>) = (overdue.map(|(&node, _)| node))
+            .partition(|it| map.node(*it).standing == Standing::Active);
+        let may_return = |it: &NodeId| {
+            is_up(it) || !gone.contains(it) && !base::planted!("give-up-a-draining-node-at-once")
+        };
         let needed = standing(Standing::Draining)
-            .filter(|it| is_up(it) && loses_its_heir(map, *it, &overdue));
+            .filter(|it| may_return(it) && loses_its_heir(map, *it, &overdue));
         // These come first in the log, so that no leader plans by a map that has only the losses.
         let kept = needed.map(|node| stand(node, Standing::Draining, Standing::Active));
         let lost = (overdue.iter()).map(|&node| stand(node, Standing::Active, Standing::Lost));

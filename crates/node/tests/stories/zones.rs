@@ -271,3 +271,25 @@ fn a_node_is_drained_while_another_zone_is_down() {
         add_to_every_row(cluster).await;
     });
 }
+
+#[test]
+fn a_drain_is_called_off_though_its_node_is_away_as_its_only_heir_is_given_up() {
+    tell_catching(&["give-up-a-draining-node-at-once"], async |cluster| {
+        found_with_two_heirs(cluster).await;
+        let drain = cluster.admin().drain("data-2", Spread::Keep).await.unwrap();
+        cluster.crash(&["data-4"]);
+        let replace_after = cluster.config("oracle-1").settings.placement.replace_after;
+        cluster.sim.sleep(replace_after - A_WHILE / 2).await;
+        cluster.crash(&["data-2"]);
+        cluster.sim.sleep(A_WHILE).await;
+        start_in(cluster, ("data-2", "b")).await.unwrap();
+        assert_eq!(
+            drain.finish(|_| {}).await,
+            Err(Objection::CalledOff("data-2".into()))
+        );
+        for shard in cluster.admin().status().await.unwrap().shards {
+            let holds = |name: &&str| shard.group.replicas.iter().any(|it| it == name);
+            assert!(!["data-3", "data-5"].iter().all(holds), "{shard:?}");
+        }
+    });
+}

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 
 use super::draft::{Draft, Fate, Measure, Seats};
 use super::space::Margin;
+use crate::Standing;
 use crate::layout::{Crowding, least_crowding};
 
 /// A node is as good a choice as one with this much less data, for each new neighbour that it spares.
@@ -51,18 +52,24 @@ fn vacate(draft: &Draft, piece: usize) -> Option<Seats> {
     let mut seats = before;
     for seat in order {
         let refilled = refill(draft, piece, seats, seat, Margin::NONE);
-        let can_wait = draft.nodes[seats[seat]].is_up;
+        let (leaver, shard) = (&draft.nodes[seats[seat]], draft.pieces[piece].shard);
+        // A copy is made again in haste only once its node has been given up.
+        let can_await = |heir: usize| {
+            leaver.is_up
+                || leaver.info.standing == Standing::Draining
+                || shard.is_held_by(draft.nodes[heir].info.id)
+        };
         seats = refilled
-            .filter(|it| !can_wait || !has_better_heir_down(draft, *it, seat))
+            .filter(|it| !better_heirs_down(draft, *it, seat).any(can_await))
             .unwrap_or(seats);
     }
     (seats != before).then(|| choose_leader(draft, before, seats))
 }
 
-/// Whether `seat` would be further from the rest on a node that is down, and not yet given up.
-fn has_better_heir_down(draft: &Draft, seats: Seats, seat: usize) -> bool {
+/// The nodes on which `seat` would be further from the rest, of those that are down and not yet given up.
+fn better_heirs_down(draft: &Draft, seats: Seats, seat: usize) -> impl Iterator<Item = usize> {
     let is_down = |node: &usize| draft.nodes[*node].is_active() && !draft.nodes[*node].is_up;
-    (0..draft.nodes.len()).filter(is_down).any(|node| {
+    (0..draft.nodes.len()).filter(is_down).filter(move |&node| {
         let mut other = seats;
         other[seat] = node;
         !seats.contains(&node) && draft.crowding(&other) < draft.crowding(&seats)

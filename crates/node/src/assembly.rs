@@ -338,7 +338,7 @@ impl Assembly {
         marker.follow(async move |known| maps.map_when(|it| it.cluster_version() > known).await);
         let oracle = oracle_membership::oracle_client(host, links, &placement);
         let witnessed = self.await_witness(&oracle, &disk, reliance).await;
-        saved.catch_up(host, &placement).await?;
+        saved.catch_up(host, links, &disk, &placement).await?;
         host.spawn(saved_positions.keep_up(host.clone(), reporter.clone()));
 
         let id = placement.membership().node;

@@ -81,7 +81,7 @@ impl OldCopies {
     }
 }
 
-async fn is_every_slot_served(links: &Links, map: &ClusterMap) -> bool {
+pub(crate) async fn is_every_slot_served(links: &Links, map: &ClusterMap) -> bool {
     for shard in map.shards() {
         if served_slots(links, map, shard).await != Some(shard.slots) {
             return false;
@@ -90,7 +90,11 @@ async fn is_every_slot_served(links: &Links, map: &ClusterMap) -> bool {
     true
 }
 
-async fn served_slots(links: &Links, map: &ClusterMap, shard: &ShardInfo) -> Option<SlotRange> {
+pub(crate) async fn served_slots(
+    links: &Links,
+    map: &ClusterMap,
+    shard: &ShardInfo,
+) -> Option<SlotRange> {
     let ask = |id| links.to(&map.node(id).address).call(&AskReport, TIMEOUT);
     let answers = join_all(shard.holders().map(ask)).await;
     let mut reports = answers.into_iter().flatten();

@@ -48,9 +48,14 @@ pub(crate) async fn find_fork(
     shards: &BTreeMap<GroupId, Reliance>,
 ) -> Option<Timestamp> {
     let mut forks = Vec::new();
-    for (group, reliance) in shards {
+    // These are read at once, since the node may stop waiting and erase a copy.
+    let met = Vec::from_iter(
+        shards
+            .keys()
+            .map(|it| host.or_halt(shard::primaries_met(disk, *it))),
+    );
+    for (reliance, met) in shards.values().zip(met) {
         if oracle.continuation(&[*reliance]).await.ok()?.is_none() {
-            let met = host.or_halt(shard::primaries_met(disk, *group));
             forks.push(oracle.last_moment_shared(&met, window).await.ok()?);
         }
     }

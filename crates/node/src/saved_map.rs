@@ -6,15 +6,20 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{ClusterVersion, Host};
-use placement::{ClusterMap, Reporter};
-use storage::Log;
+use base::{ClusterVersion, Host, ShardId};
+use futures_util::future::join_all;
+use placement::{ClusterMap, Reporter, Stage};
+use rpc::Links;
+use storage::{Disk, DiskError, Log};
 
 use crate::StartError;
 use crate::identity::Identity;
+use crate::old_copies::{is_every_slot_served, served_slots};
 
 /// The pause between looks at whether the maps have been merged.
 const PAUSE: Duration = Duration::from_millis(100);
+/// Longer than a shard that is served goes without a leader.
+const ELECTION: Duration = Duration::from_millis(1500);
 
 pub(crate) const MAP_IS_BEHIND: &str = "it has had a part in splits or moves that the oracles have lost, since \
     two oracles went on from old folders while it was away; run `ledgerline recover`";
@@ -37,11 +42,16 @@ impl SavedMap {
     /// Saves the `map` with which the node has joined, if that is known to follow from the saved one.
     /// Otherwise the node goes on offering its own, until it [catches up](Self::catch_up).
     pub async fn join(&mut self, map: Rc<ClusterMap>) -> Result<(), StartError> {
-        let Some(saved) = self.identity.map.clone().filter(|it| !map.includes(it)) else {
+        let Some(saved) = self
+            .identity
+            .map
+            .clone()
+            .filter(|it| !map.includes(it) || map.has_merged(it))
+        else {
             return self.advance(map).await;
         };
         if map.cluster_version() < ClusterVersion::V7 {
-            map.check_succeeds(&saved, self.identity.membership.node)?;
+            map.check_succeeds(&saved, self.identity.membership.node, |_| true)?;
         }
         self.reporter.offer_map(move || saved.clone());
         Ok(())
@@ -51,11 +61,18 @@ impl SavedMap {
     pub async fn catch_up(
         &mut self,
         host: &Host,
+        links: &Links,
+        disk: &Disk,
         placement: &placement::Client,
     ) -> Result<(), StartError> {
         while self.awaits_a_merge_into(&placement.map()) {
             self.reporter.waiting(MAP_IS_BEHIND);
             host.sleep(PAUSE).await;
+        }
+        let map = placement.map();
+        if map.has_merged(&self.get()) && !base::planted!("open-a-lost-historys-copy") {
+            erase_superseded_copies(host, links, disk, placement).await?;
+            self.advance(map).await?;
         }
         self.advance(placement.map()).await?;
         let placement = placement.clone();
@@ -79,7 +96,9 @@ impl SavedMap {
             if *saved == map {
                 return Ok(());
             }
-            map.check_succeeds(saved, self.identity.membership.node)?;
+            let has_copy =
+                |id: ShardId| !map.has_merged(saved) || self.log.groups().contains(&id.into());
+            map.check_succeeds(saved, self.identity.membership.node, has_copy)?;
         }
         self.identity.map = Some(map);
         Ok(self.identity.save(&*self.log).await?)
@@ -89,4 +108,39 @@ impl SavedMap {
         let map = self.identity.map.clone();
         map.expect("a node saves the map with which it joins")
     }
+}
+
+/// Erases the node's copy of each shard that others serve without it, so that they refill it. Both histories
+/// may have used the same terms, so that copy could win an election with its own slots and members.
+async fn erase_superseded_copies(
+    host: &Host,
+    links: &Links,
+    disk: &Disk,
+    placement: &placement::Client,
+) -> Result<(), DiskError> {
+    let (node, deadline) = (placement.membership().node, host.now() + ELECTION);
+    while host.now() < deadline {
+        let (map, on_disk) = (placement.map(), multiraft::groups_on_disk(disk)?);
+        let held = (map.shards().iter())
+            .filter(|it| it.is_held_by(node) && on_disk.contains(&it.id.into()));
+        let served = join_all(held.clone().map(|it| served_slots(links, &map, it))).await;
+        for (shard, _) in held
+            .zip(served)
+            .filter(|(it, slots)| *slots == Some(it.slots))
+        {
+            multiraft::erase(disk, shard.id.into()).await?;
+        }
+        // A child that is being founded has no rows, so a copy with its id holds nothing of it.
+        let children = map.splits().iter().filter(|it| it.stage == Stage::Founding);
+        for child in children
+            .map(|it| it.child.id.into())
+            .filter(|it| on_disk.contains(it))
+        {
+            if is_every_slot_served(links, &map).await {
+                multiraft::erase(disk, child).await?;
+            }
+        }
+        host.sleep(PAUSE).await;
+    }
+    Ok(())
 }

@@ -35,16 +35,17 @@ pub fn groups_on_disk(disk: &Disk) -> Result<Vec<GroupId>, DiskError> {
     Ok(groups)
 }
 
-pub async fn erase(context: &Context, group: GroupId) -> Result<(), DiskError> {
+/// The replica must not be open.
+pub async fn erase(disk: &Disk, group: GroupId) -> Result<(), DiskError> {
     let mut batch = Batch::default();
     for space in Space::ALL {
         batch.clear_space(group, space);
     }
     batch.delete(GroupId::NODE, Space::Local, &[&codec::encode(&group)]);
-    context.disk.store.write(&batch)?;
-    context.disk.store.flush().await?;
+    disk.store.write(&batch)?;
+    disk.store.flush().await?;
     let changes = vec![(group, LogChange::Remove)];
-    context.disk.log.write(changes, Durability::Synced).await?;
+    disk.log.write(changes, Durability::Synced).await?;
     tracing::info!(group = %group, of = group.name(), "discarded a replica");
     Ok(())
 }

@@ -51,7 +51,7 @@ mod unopened;
 pub use commons::Commons;
 pub use configuration::Site;
 pub use context::Settings;
-pub use discard::groups_on_disk;
+pub use discard::{erase, groups_on_disk};
 pub use group::{
     ForcedRecovery, LeadershipClaim, LeadershipConfirmation, Remnant, TERMS_LEAPT, Witness,
     clear_contents,

@@ -160,7 +160,9 @@ impl Replicas {
         }
         let this = self.clone();
         self.context.host.spawn(async move {
-            this.context.host.or_halt(erase(&this.context, group).await);
+            this.context
+                .host
+                .or_halt(erase(&this.context.disk, group).await);
             let wish = this.erasing.borrow_mut().remove(&group).flatten();
             if let Some(Reopening { spec, machine, aim }) = wish {
                 this.open(spec, machine);

@@ -420,7 +420,7 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
         scene: &Scene<'_>,
         fence: &mut Fence,
     ) -> Result<bool, RecoverError> {
-        if !fence.raise(scene.survey, [].into()).await {
+        if !fence.raise(scene.survey, [].into()).await || lost_maps::is_awaited(scene.survey) {
             return Ok(false);
         }
         let oracle = self.oracle(scene, fence);

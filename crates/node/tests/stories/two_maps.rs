@@ -3,10 +3,10 @@
 use base::ShardId;
 use node::{SplitOrder, Spread};
 
-use crate::cluster::{A_WHILE, Cluster, ORACLES, Recover, tell, tell_catching};
+use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, Recover, everyone, tell, tell_catching};
 use crate::cold_copies::{Copies, split};
 use crate::four_disks::{put_back_behind, read_no_half};
-use crate::last_copy::{RESOLVING, add_to_every_row, count};
+use crate::last_copy::{RESOLVING, add_to_every_row, count, fill};
 use crate::whole_books::fill_two_shards;
 
 const NEWCOMERS: [&str; 3] = ["data-7", "data-8", "data-9"];
@@ -233,4 +233,47 @@ fn a_running_node_applies_no_change_of_the_other_map_to_its_own() {
 #[test]
 fn nor_does_it_stay_ahead_of_the_oracles_unnoticed() {
     tell(async |cluster| lose_only_a_split(cluster, false).await);
+}
+
+/// Two of every shard's three copies go back with the oracles, and are vouched for. The third has split.
+async fn go_on_without_the_third_copy(cluster: &Cluster<'_>, also_split: Option<ShardId>) {
+    fill(cluster).await;
+    cluster.sim.sleep(A_WHILE / 2).await;
+    count(cluster).await;
+    let copies = Copies::take(cluster, &[&ORACLES[..], &DATA[1..]].concat()).await;
+    // A simulated drive would go on hiding the split-off rows, even once they were written again.
+    cluster.machine(DATA[0]).drive().put_off_compaction();
+    split(cluster, ShardId(0), DATA).await;
+    commit_once_more(cluster).await;
+    cluster.crash(&everyone());
+    copies.put_back(cluster).await;
+    cluster.settled().await;
+    cluster.admin().vouch_for_all().await.unwrap();
+    if let Some(shard) = also_split {
+        let (at, onto) = (None, Vec::new());
+        cluster
+            .admin()
+            .split(&SplitOrder { shard, at, onto })
+            .await
+            .unwrap();
+    }
+    cluster.start(&DATA[..1]);
+    cluster.settled().await;
+    cluster.admin().go_back(|_| true).await.unwrap();
+    assert!(cluster.machine(DATA[0]).is_up());
+    assert_serves(cluster, &DATA).await;
+}
+
+#[test]
+fn a_copy_that_split_in_the_lost_history_gives_way_to_those_that_are_served() {
+    tell_catching(&["open-a-lost-historys-copy"], async |cluster| {
+        go_on_without_the_third_copy(cluster, None).await;
+    });
+}
+
+#[test]
+fn so_does_its_child_if_the_other_history_has_given_away_its_id() {
+    for parent in [0, 1].map(ShardId) {
+        tell(async |cluster| go_on_without_the_third_copy(cluster, Some(parent)).await);
+    }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use base::{NodeId, codec};
+use base::{NodeId, ShardId, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -29,6 +29,11 @@ impl Lineage {
             self.0.pop_front();
         }
         self.0.push_back(fingerprint);
+    }
+
+    /// It is inverted, which tells it from an ancestor's.
+    pub fn push_merged(&mut self, fingerprint: u32) {
+        self.push(!fingerprint);
     }
 }
 
@@ -67,6 +72,11 @@ impl ClusterMap {
             return other.version <= self.version;
         }
         (other.lineage.0.back()).is_none_or(|it| self.lineage.0.contains(it))
+            || self.has_merged(other)
+    }
+
+    pub fn has_merged(&self, other: &Self) -> bool {
+        (other.lineage.0.back()).is_some_and(|it| self.lineage.0.contains(&!*it))
     }
 
     /// Whether this map is known not to [include](Self::includes) `other`. Of a version from long ago,
@@ -106,14 +116,21 @@ impl ClusterMap {
 
     /// Checks that `node`, which has acted on the version `saved`, may go by this one. If this is not
     /// that one's successor, it says nothing of replicas that only that one gave the node.
-    pub fn check_succeeds(&self, saved: &Self, node: NodeId) -> Result<(), Refusal> {
+    pub fn check_succeeds(
+        &self,
+        saved: &Self,
+        node: NodeId,
+        has_copy: impl Fn(ShardId) -> bool,
+    ) -> Result<(), Refusal> {
         let has_parted = self.has_parted_from(saved);
         let is_at_risk = |held: &&ShardInfo| match self.same_group(held) {
             Some(own) => has_parted && self.has_missed(saved) && !own.is_held_by(node),
             // The replica would be erased, or be opened as that of another group with its id.
             None => has_parted || self.group_of(held.id).is_some_and(|it| it.is_held_by(node)),
         };
-        let mut held = saved.groups().filter(|it| it.is_held_by(node));
+        let mut held = saved
+            .groups()
+            .filter(|it| it.is_held_by(node) && has_copy(it.id));
         match held.find(is_at_risk) {
             Some(shard) => Err(Refusal::AheadOfTheMap(shard.id)),
             None => Ok(()),

@@ -39,7 +39,7 @@ impl ClusterMap {
                 merged.take_in(theirs, &lost.served)?;
             }
             if let Some(fingerprint) = theirs.revision().fingerprint {
-                merged.lineage.push(fingerprint);
+                merged.lineage.push_merged(fingerprint);
             }
         }
         merged.leap_past(

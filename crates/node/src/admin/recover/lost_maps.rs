@@ -18,6 +18,11 @@ fn awaits_recovery(node: &Report) -> bool {
     )
 }
 
+/// Whether a node has yet to take up the merged map. It must see which shards are served, before they restart.
+pub(super) fn is_awaited(survey: &Survey) -> bool {
+    survey.reports.values().any(awaits_recovery)
+}
+
 /// `None` unless a node that waits has such a version. One that does not answer goes on waiting.
 pub(super) async fn gather(links: &Links, survey: &Survey, map: &ClusterMap) -> Option<LostMaps> {
     let nodes = || {

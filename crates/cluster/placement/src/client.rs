@@ -407,8 +407,31 @@ async fn apply(
             // One oracle that has lost its disk must not make the cluster look unfounded.
             Err(Setback::NotFounded) => best = best.or(Some(Setback::NotFounded)),
             Err(Setback::NotLeader) => best = Some(Setback::NotLeader),
+            Err(unreachable @ Setback::Unreachable(_)) => {
+                return (apply_through_others(links, oracles, &oracle, join).await)
+                    .ok_or(Some(unreachable));
+            }
             Err(from_the_leader) => return Err(Some(from_the_leader)),
         }
     }
     Err(best)
+}
+
+/// The `leader` hears the node, but cannot call it back. An oracle that can will pass the application on.
+async fn apply_through_others(
+    links: &Links,
+    oracles: &[Address],
+    leader: &Address,
+    join: &Join,
+) -> Option<(NodeId, Rc<ClusterMap>)> {
+    let mut join = join.clone();
+    join.report.unreachable = vec![leader.clone()];
+    for oracle in oracles.iter().filter(|it| *it != leader) {
+        if let Ok(reply) = links.to(oracle).call(&join, JOIN_TIMEOUT).await
+            && let Ok(admitted) = reply.outcome
+        {
+            return Some(admitted);
+        }
+    }
+    None
 }

@@ -155,3 +155,24 @@ fn a_node_starts_while_its_link_to_the_maps_leader_is_cut() {
         }
     });
 }
+
+#[test]
+fn a_node_starts_though_only_the_leaders_calls_to_it_are_lost() {
+    tell(async |cluster| {
+        cluster.found().await;
+        let leader = cluster.settled().await.map.leader.unwrap();
+        cluster.sim.network().intercept(move |frame| {
+            let is_call = |label| matches!(label, rpc::Label::Request(..));
+            match frame.from == leader
+                && frame.to == "coordinator-2"
+                && rpc::labels(frame.bytes).any(is_call)
+            {
+                true => simhost::Fate::Lose,
+                false => simhost::Fate::Deliver,
+            }
+        });
+        let start = cluster.launch("coordinator-2", cluster.config("coordinator-2"));
+        let start = cluster.sim.host().timeout(A_WHILE, start).await;
+        start.expect("it waits to join").unwrap();
+    });
+}

@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** A frame bears the generation in which its parcels were queued.
 
-**Test.** `a_parcel_that_was_queued_before_a_fence_does_not_pass_it`, in `rpc`.
+**Test.** `a_parcel_that_was_queued_before_a_fence_does_not_pass_it`, in `rpc`, and the model `fence`.
 
 **Cost.** One atomic load for each parcel.

@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** Only a leader, or another configuration, ended the word.
 
-**Fix.** It lapses once too few members have answered for 50 ticks, counting the demoted. That only takes a step away, as a restart would, so the model is unchanged.
+**Fix.** It lapses once too few members have answered for 50 ticks, counting the demoted. The model `members` shows that this is needed (`AnUnusedWordLapses`). It takes the word to be true until then, and for good once a leader is elected on it.
 
 **Test.** `reinstatements::a_word_that_was_given_while_the_demoted_was_down_does_not_reinstate_it_later`, with a planted bug.
 

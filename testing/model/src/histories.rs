@@ -5,6 +5,8 @@
 //! So it is torn if this shard has finished it, and serves a primary whose log lacks its decision.
 //!
 //! A coordinator's finish and an oracle's answer may arrive at any later time. A meeting takes two steps, with anything between.
+//!
+//! `recover` goes back into the term of the latest primary that the shard has met and the log names.
 
 use crate::search::Model;
 
@@ -21,6 +23,7 @@ pub enum Fault {
     TrustAFinishAcrossAMeeting,
     CheckOnlyAsTheMeetingBegins,
     TrustAnAnswerAcrossAMeeting,
+    RecallOnlyTheLastMeeting,
 }
 
 pub struct Histories(pub Option<Fault>);
@@ -76,6 +79,8 @@ pub struct State {
     position: Position,
     /// The last primary that the shard met, its term, and the last earlier one on which it acted.
     met: (u8, u8, u8),
+    /// A bit for the number of each primary that it has ever met.
+    all_met: u8,
     /// The log as the meeting that is under way found it, and the primary that it asked about.
     summary: Option<(Log, u8)>,
 }
@@ -97,6 +102,12 @@ impl State {
         } else {
             earlier
         }
+    }
+
+    /// The term of the latest of these `primaries` that the log names.
+    fn last_shared_term(&self, primaries: u8) -> Option<u8> {
+        (1..=self.log.end.0)
+            .rfind(|term| primaries & 1 << self.log.primaries[usize::from(*term)].0 != 0)
     }
 
     fn finish(&mut self, txn: usize, recorded: Position) {
@@ -163,6 +174,7 @@ impl Histories {
                 require(is_unchecked || asked == it.relied_on())?;
                 require(it.met.0 != log.primary())?;
                 it.met = (log.primary(), log.end.0, it.relied_on());
+                it.all_met |= 1 << log.primary();
                 it.straddles = it.is_prepared;
             }
         }
@@ -199,8 +211,21 @@ impl Model for Histories {
     }
 
     fn violation(&self, it: &State) -> Option<&'static str> {
-        let is_torn = (0..TXNS).any(|txn| it.is_finished[txn] && !it.log.is_committed[txn]);
-        (is_torn && self.serves(it)).then_some("a snapshot shows half of a commit")
+        let torn = (0..TXNS).filter(|txn| it.is_finished[*txn] && !it.log.is_committed[*txn]);
+        let (first_torn, _) = torn.filter_map(|txn| it.finishes[txn]).min()?;
+        if self.serves(it) {
+            return Some("a snapshot shows half of a commit");
+        }
+        let recalled = match self.drops(Fault::RecallOnlyTheLastMeeting) {
+            true => 1 << it.met.0,
+            false => it.all_met,
+        };
+        match it.last_shared_term(recalled) {
+            Some(term) => (term > first_torn).then_some("a recovery keeps half of a commit"),
+            None => it
+                .last_shared_term(it.all_met)
+                .map(|_| "a recovery finds no shared moment"),
+        }
     }
 }
 
@@ -222,6 +247,7 @@ mod tests {
             TrustAFinishAcrossAMeeting,
             CheckOnlyAsTheMeetingBegins,
             TrustAnAnswerAcrossAMeeting,
+            RecallOnlyTheLastMeeting,
         ] {
             let report = shortest(&Histories(Some(fault)));
             assert!(report.violation.is_some(), "{fault:?}");

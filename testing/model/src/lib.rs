@@ -17,6 +17,7 @@
 //! | [`register`] | who must answer a read of the register of reinstatements |
 //! | [`five_copies`] | the restart rule with two old disks at once |
 //! | [`recovery`] | a forced recovery from a copy that is behind |
+//! | [`fence`] | a relayed request, while such a recovery raises its fence |
 //! | [`histories`] | a shard that outlives oracles which are put back from old disks |
 //! | [`two_maps`] | a split that only such a shard's copy of the map has |
 //! | [`upgrade`] | finalizing a rolling upgrade, while nodes go back |
@@ -28,6 +29,7 @@
 pub mod commit;
 #[cfg(test)]
 mod decision_tests;
+pub mod fence;
 pub mod five_copies;
 pub mod histories;
 pub mod hot_row;

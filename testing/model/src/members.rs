@@ -7,6 +7,7 @@
 //!
 //! In a second search A demotes C, and later promotes it again. In further ones any of the three may
 //! also stand with C reinstated, once a register outside the group says so, and D may take C's place.
+//! In the last, an operator's word that A is gone stands in for the register.
 //!
 //! Entries hold no commands, since the first entry of each term is as easily lost as any other.
 
@@ -32,6 +33,7 @@ pub struct Swap {
     /// With three, there is no D.
     pub replicas: usize,
     pub may_reinstate: bool,
+    pub may_vouch: bool,
     pub max_term: u8,
     /// Each wakes only when the last has caught up.
     pub old_disks: u8,
@@ -52,6 +54,7 @@ pub enum SwapRule {
     AReinstatedSwapStaysJoint,
     OnlyTheDemotedAreExcused,
     TheReplacedAreWitnesses,
+    AnUnusedWordLapses,
 }
 
 /// The configurations that a log can come to.
@@ -130,8 +133,20 @@ struct Replica {
     floor: (u8, u8),
 }
 
+/// An operator's word that A is gone, on which a candidate counts C with nothing on the register.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Word {
+    None,
+    Given,
+    /// A leader has been elected on it, so A must stay away.
+    Used,
+    /// A is back, and the word is still in force.
+    Stale,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Group {
+    word: Word,
     replicas: [Replica; 4],
     old_disks: u8,
     /// The highest number of a configuration under which a candidate has counted the demoted.
@@ -144,17 +159,32 @@ pub struct Group {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
+    Vouch,
+    /// A comes back, since the word has brought no leader.
+    Return,
     Stand(usize),
     Reinstate(usize),
     AnnounceNewcomer(usize),
-    Vote { voter: usize, candidate: usize },
+    Vote {
+        voter: usize,
+        candidate: usize,
+    },
     Win(usize),
-    Copy { leader: usize, follower: usize },
+    Copy {
+        leader: usize,
+        follower: usize,
+    },
     Commit(usize),
     Advance(usize),
     Withdraw(usize),
-    Forget { replica: usize, kept: usize },
-    Ask { asker: usize, answerer: usize },
+    Forget {
+        replica: usize,
+        kept: usize,
+    },
+    Ask {
+        asker: usize,
+        answerer: usize,
+    },
 }
 
 impl Step {
@@ -179,6 +209,18 @@ impl Step {
             Self::Joint => is_majority(OLD_VOTERS) && is_majority(NEW_VOTERS),
             Self::JointDemotion | Self::JointPromotion | Self::JointNewcomer => is_majority(PAIR),
             _ => is_majority(self.voters()),
+        }
+    }
+}
+
+impl Action {
+    /// Whether `replica` sends or receives anything.
+    fn involves(self, replica: usize) -> bool {
+        match self {
+            Self::Vote { voter, candidate } => [voter, candidate].contains(&replica),
+            Self::Copy { leader, follower } => [leader, follower].contains(&replica),
+            Self::Ask { asker, answerer } => [asker, answerer].contains(&replica),
+            other => other == Self::Reinstate(replica),
         }
     }
 }
@@ -309,7 +351,14 @@ impl Swap {
 
     /// Returns nothing if `action` is not possible now.
     fn act(&self, group: &mut Group, action: Action) -> Option<()> {
+        if matches!(group.word, Word::Given | Word::Used) && action.involves(0) {
+            return None;
+        }
         match action {
+            Action::Vouch => {
+                (self.may_vouch && group.word == Word::None).then(|| group.word = Word::Given)
+            }
+            Action::Return => self.end_word(group),
             Action::Stand(me) => self.stand(&mut group.replicas[me], me, false),
             Action::Reinstate(me) => self.reinstate(group, me),
             Action::AnnounceNewcomer(me) => {
@@ -389,8 +438,21 @@ impl Swap {
         }
         self.stand(replica, me, true)
             .filter(|()| self.may_reinstate)?;
-        if self.keeps(SwapRule::ReinstatementsAreRegistered) {
+        if self.keeps(SwapRule::ReinstatementsAreRegistered) && group.word == Word::None {
             group.registered = group.registered.max(Some(replica.number()));
+        }
+        Some(())
+    }
+
+    fn end_word(&self, group: &mut Group) -> Option<()> {
+        (group.word == Word::Given).then(|| group.word = Word::Stale)?;
+        if self.keeps(SwapRule::AnUnusedWordLapses) {
+            group.word = Word::None;
+            for replica in &mut group.replicas {
+                if let Role::Candidate { reinstates, .. } = &mut replica.role {
+                    *reinstates = false;
+                }
+            }
         }
         Some(())
     }
@@ -504,6 +566,9 @@ impl Group {
                 self.broken = Some(ONE_LEADER);
             }
             self.terms_led |= 1 << replica.term;
+            if replica.role.reinstates() && self.word == Word::Given {
+                self.word = Word::Used;
+            }
             match replica.role.reinstates() {
                 true => replica.lead(me, replica.last().step, true),
                 false => replica.append(me, step),
@@ -562,6 +627,7 @@ impl Model for Swap {
         vec![Group {
             replicas,
             old_disks: 0,
+            word: Word::None,
             registered: None,
             terms_led: 1 << term,
             committed: log,
@@ -572,6 +638,7 @@ impl Model for Swap {
     fn actions(&self, group: &Group, actions: &mut Vec<Action>) {
         use Action::*;
         let count = self.replicas;
+        actions.extend([Vouch, Return].into_iter().filter(|_| self.may_vouch));
         for (me, replica) in group.replicas[..count].iter().enumerate() {
             actions.extend(
                 [

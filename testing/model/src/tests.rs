@@ -6,6 +6,7 @@ const REPLACEMENT: Swap = Swap {
     first: Step::Learning,
     replicas: 4,
     may_reinstate: false,
+    may_vouch: false,
     max_term: 2,
     old_disks: 1,
     without: None,
@@ -108,4 +109,15 @@ fn without_any_one_rule_a_reinstatement_is_unsafe() {
     ] {
         assert_needs(REINSTATEMENT_BESIDE_A_NEWCOMER, rule);
     }
+}
+
+#[test]
+fn an_operators_word_stands_in_for_the_register_only_if_it_lapses_unused() {
+    let vouching = Swap {
+        may_vouch: true,
+        max_term: 2,
+        ..REINSTATEMENT
+    };
+    assert_safe(vouching);
+    assert_needs(vouching, SwapRule::AnUnusedWordLapses);
 }

@@ -2,34 +2,40 @@
 
 ## Unreleased work
 
-It is kept as 7c580330, which 48c427b7 merges without its changes. Taken from it: deadlock reports, pull-up, `ANALYZE`, `NOT EXISTS`, repair, commands with no leader, and version 7.
-Not taken: tombstones' space, the balancer's sizes, needless `40001`s, the pacing of refills, and the router's hint.
+It is kept as 7c580330, which 48c427b7 merges without its changes. Taken from it: deadlock reports, pull-up, `ANALYZE`, `NOT EXISTS`, repair, commands with no leader, version 7,
+tombstones' space, needless `40001`s, and the pacing of refills. Not taken: the balancer's sizes, and the router's hint.
 
 ## Cost
 
-Transfers a second by `bench/compare`: a million accounts, 1,024 clients, 8 s, 32 cores, run alternately. The host was noisy and the ranges overlap, so a slowdown is neither shown nor ruled out.
+Transfers a second on 32 idle cores, run alternately. The first three rows are by `bench/compare --runs 1 --seconds 8 --accounts 1000000`, with 1,024 clients.
+The rest are by `bench/feed --style idempotent --seconds 8 --clients 2048`.
 
-| workload | 0.4.0 | dcd3616d |
-|---|---|---|
-| idempotent | 52,200; 44,121; 60,719 | 29,874; 50,537; 71,914 |
-| interactive | 19,955; 19,112; 11,577 | 6,855; 14,289; 20,637 |
-| wallet | 36,829; 20,767; 29,178 | 17,592; 14,767; 33,156 |
-| seconds of waiting for the host's processors | 44; 104; 69 | 151; 101; 17 |
+| workload | 0.4.0 | 65826a2a | medians |
+|---|---|---|---|
+| idempotent | 97,143; 93,687; 94,241 | 96,479; 94,101; 93,646 | the same |
+| wallet | 41,234; 42,314; 41,211 | 43,421; 42,118; 41,563 | the same |
+| interactive | 30,832; 30,897; 28,679 | 27,920; 27,294; 26,263 | **11% fewer** |
+| with no reader | 128,629; 129,464; 124,572 | 131,921; 125,278; 120,736 | the same |
+| with a feed and a following backup | 121,147; 123,255; 119,594 | 108,014; 109,718; 105,789 | **11% fewer** |
+| p99 of that feed's lag, in ms | 297; 311; 301 | 1,860; 2,261; 1,802 | **six times as long** |
 
-A 64-deep pipeline into a published table is 12 times slower in a debug build. The manual's figure for feeds is still that of 0.4.0. On 1 GiB, `53100` comes at 246,000 rows, against 352,000.
+Which fixes cost `interactive` its tenth was not traced. One connection's pipeline into a published table is [30 times slower](change-log.md#what-it-costs). On 1 GiB, `53100` comes at 246,000 rows, against 352,000.
 
 ## Checks
 
-- The promises were checked once, on cc3a2ffd, which lacks the fixes of recovery: seed 336596, 53 faults, 319,832 transactions, load over 50. **`answers` was broken**, by 15 pipelines that took 30 to 73 s, and **`in-time` was missed**. Neither is traced. The rest held.
-- A rolling upgrade from the real 0.4.0, with a feed, a following backup and two crashes, passed near 94d3cad7. It was not repeated.
-- Of 1,096 seeds, 5044 failed. The stories of proxies and of nodes that join failed at some commits on the way, untraced.
-- A tester's case of consumers that come back to a filling disk times out, since published rows are stored twice. It passes with half the batches.
-- Not run: hour-long searches (feeds had 55 minutes), 50,000 seeds, ten runs of the tests of real processes, and power cuts.
-- Not modelled: the changes to locks, the oracle's gaps, and the cut of a fork.
-- No new tester tried e0fae436, 11cf04c1, 2e41a80b, or the fixes of G10, H1, H2, H4 and H8. The lead did not read e0fae436, 11cf04c1, a0e35e85 or 2e41a80b.
-- Promise 16 has one more exception than it had. Several open bugs have no failing case: M9, those of demotion, disks and recovery, `57P01` after a stall, and feeds before finalizing.
+| check | on | result |
+|---|---|---|
+| the promises, at a load of 50 to 230 | cc3a2ffd, f4f84b0a, and three times on 65826a2a | Every verdict of safety held. **`answers` was [broken each time](bugs/kx-long-pipelines-in-the-check.md)**, and `recovers` once. With seed 162147, a `CREATE INDEX` twice got no answer in 75 s |
+| a tester's record of 45,774 commits under 65 faults | 65826a2a | It matched a serial replay on PostgreSQL, as did a feed's copy |
+| pipelines with no fault, and with overlapping ones, 600 s each | f4f84b0a | held |
+| the searches, for about an hour each | builds shortly before 65826a2a | Feeds and routines were clean. Dumps differed at seed 450, and writes found three bugs. Those are mended |
+| the simulator | likewise | about 9,850 fresh seeds, and not the 50,000 that were wanted |
 
-## Tests that were weakened
+No record of clients is held against most promises about operators' commands, security and limits. Only other tests cover those.
 
-A second reader judged these looser, and none is restored: `refreshes` at the default level, the probe in 06bece11, 2be44574 slightly, and the older da9cab3e, e812be80, d9625e70, 4fd1b418 and 879d901c.
-2a03ade3 still spares one role while a member is demoted. f3505e95 narrows the search of dumps over a difference that the manual lacks.
+## What is owed
+
+- Not modelled: the oracle's gaps, the cut of a fork, merging a lost map, raising a procedure's transaction to the default level, and moving a slot with a commit.
+- [Tests of the simulator that had given way](shuffled-stories.md) are restored, but for two narrow cases there.
+- f3505e95 narrows the search of dumps over a difference that the manual lacks, and c682b0a2 changed what five of its seeds draw.
+- ed8eee62 lets the simulated copy take the null at which a rewrite parks a unique value. A second reader found it as strict in all else.

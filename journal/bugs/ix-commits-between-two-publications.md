@@ -1,6 +1,6 @@
 # A feed skipped the commits between a publication and its successor
 
-Status: mended, but for writes that leave no trace
+Status: mended, but for three ways
 
 **Found by** a tester of change feeds. 0.4.0 has it too.
 
@@ -14,5 +14,6 @@ To send it was rejected: it has no change log, and nothing says what the consume
 **Cost.** A few bytes in each slot, from cluster version 7. Before that a feed forgets them when it reconnects.
 
 **Still open.** Other transactions of the gap have no log. So nothing shows a row that one both inserts and deletes, or a write that follows its own rewrite of the table.
+A later tester found that a table is also skipped if the new publication lacks it when the gap is read. A cure must remember the dropped one's tables. That was not tried, for lack of time.
 
-**Test.** The first six cases of `tests/known-bugs/cases/feed_publications.py`. One is expected to fail.
+**Test.** `a_feed_…` in `tests/known-bugs/cases/feed_publications.py`. Two are expected to fail.

@@ -75,6 +75,22 @@ def a_feed_goes_on_if_no_absent_publication_was_relied_on(db):
     expect(messages == [(4,)], f"the feed has {messages} messages")
 
 
+@case("hang", control=False)
+def a_feed_may_change_to_a_wider_publication(db):
+    """The one that it gave up would not have given the write that it has yet to pass."""
+    run = followed(db)
+    state = run.error("INSERT INTO other VALUES (1)", "CREATE PUBLICATION second FOR ALL TABLES", take("second"))
+    expect(state is None, f"the feed got {state}")
+
+
+@case("lost")
+def a_feed_ends_at_a_commit_before_a_namesake_that_lacks_its_table(db):
+    """Open: a gap is judged by the tables that the new publication has as it is read."""
+    run = followed(db)
+    run(DROP, INSERT, "CREATE PUBLICATION books")
+    expect_to_end(run)
+
+
 def delete_across(db, publish, change):
     """The kinds of edit that the feed has, if the delete's transaction commits."""
     admin, writer = followed(db, f"{PUBLISH} WITH (publish = '{publish}')"), db.session()

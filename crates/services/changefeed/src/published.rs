@@ -127,8 +127,16 @@ impl Subscription<'_> {
         else {
             return Ok(());
         };
-        let is_relied_on =
-            |it: &&Rc<Publication>| self.lease.sightings().is_relied_on(&it.name, commit);
+        let catalog = &published.catalog;
+        let may_have_given = |name: &str| {
+            (catalog.publication_named(name))
+                .is_none_or(|it| catalog.published_as(it, table).is_some())
+        };
+        let is_relied_on = |it: &&Rc<Publication>| {
+            self.lease
+                .sightings()
+                .is_relied_on(&it.name, commit, may_have_given)
+        };
         published
             .wanting(table)
             .find(is_relied_on)

@@ -10,34 +10,62 @@ use serde::{Deserialize, Serialize};
 const MAX_NAMES: usize = 16;
 const NEVER: Timestamp = Timestamp(u64::MAX);
 
-/// Each name that the consumer last asked for, with the earliest moment as of which it found that.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Sightings(Vec<(String, Timestamp)>);
+pub struct Sightings {
+    /// The names that the consumer last asked for.
+    current: Vec<Sighting>,
+    /// Those that it has given up, latest first.
+    former: Vec<Sighting>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Sighting {
+    name: String,
+    /// The earliest moment as of which it has been found.
+    since: Timestamp,
+    /// Whether it was first asked for as others were given up.
+    replaces_others: bool,
+}
 
 impl Sightings {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.current.is_empty()
     }
 
-    /// A new name takes over from any that is given up.
     pub fn ask_for(&mut self, names: &[String]) {
-        let given_up = self.0.iter().filter(|it| !names.contains(&it.0));
-        let inherited = given_up.map(|it| it.1).min().unwrap_or(NEVER);
-        let entry = |name: &String| (name.clone(), self.since(name).unwrap_or(inherited));
-        self.0 = names.iter().take(MAX_NAMES).map(entry).collect();
+        let given_up = Vec::from_iter(self.current.extract_if(.., |it| !names.contains(&it.name)));
+        let entry = |name: &String| {
+            self.named(name).cloned().unwrap_or_else(|| Sighting {
+                name: name.clone(),
+                since: NEVER,
+                replaces_others: !given_up.is_empty(),
+            })
+        };
+        self.current = names.iter().take(MAX_NAMES).map(entry).collect();
+        self.former.splice(..0, given_up);
+        self.former.truncate(MAX_NAMES);
     }
 
     pub fn note(&mut self, name: &str, moment: Timestamp) {
-        for (_, since) in self.0.iter_mut().filter(|it| it.0 == name) {
-            *since = moment.min(*since);
+        for sighting in self.current.iter_mut().filter(|it| it.name == name) {
+            sighting.since = moment.min(sighting.since);
         }
     }
 
-    pub fn is_relied_on(&self, name: &str, commit: Timestamp) -> bool {
-        self.since(name).is_none_or(|since| since < commit)
+    /// For one table's change. Only the former publications that `may_have_given` that pass their duty on.
+    pub fn is_relied_on(
+        &self,
+        name: &str,
+        commit: Timestamp,
+        may_have_given: impl Fn(&str) -> bool,
+    ) -> bool {
+        let had_duty = |it: &Sighting| it.since < commit && may_have_given(&it.name);
+        self.named(name).is_none_or(|it| {
+            it.since < commit || it.replaces_others && self.former.iter().any(had_duty)
+        })
     }
 
-    fn since(&self, name: &str) -> Option<Timestamp> {
-        self.0.iter().find(|it| it.0 == name).map(|it| it.1)
+    fn named(&self, name: &str) -> Option<&Sighting> {
+        self.current.iter().find(|it| it.name == name)
     }
 }

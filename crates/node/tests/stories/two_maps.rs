@@ -277,3 +277,33 @@ fn so_does_its_child_if_the_other_history_has_given_away_its_id() {
         tell(async |cluster| go_on_without_the_third_copy(cluster, Some(parent)).await);
     }
 }
+
+/// An open bug, as is the next. See journal/two-maps.md.
+#[test]
+#[should_panic(expected = "MapsConflict")]
+fn recover_joins_two_histories_that_gave_one_id_to_different_data_nodes() {
+    tell(async |cluster| {
+        let parting = Parting::begin(cluster).await;
+        admit_newcomers(cluster).await;
+        split(cluster, ShardId(1), NEWCOMERS).await;
+        parting.go_on_without(cluster, &NEWCOMERS).await;
+        cluster.start(&["data-10"]);
+        cluster.start(&parting.whole);
+        cluster.settled().await;
+        cluster.admin().go_back(|_| true).await.unwrap();
+    });
+}
+
+#[test]
+#[should_panic(expected = "the file lacks changes")]
+fn the_changes_of_a_child_that_gives_way_are_listed_as_discarded() {
+    tell(async |cluster| {
+        let parting = Parting::begin(cluster).await;
+        split(cluster, ShardId(0), parting.whole).await;
+        parting.go_on_without(cluster, &[]).await;
+        cluster.start(&parting.whole);
+        cluster.settled().await;
+        let plan = cluster.admin().go_back(|_| true).await.unwrap();
+        assert!(plan.changes >= 20, "the file lacks changes");
+    });
+}

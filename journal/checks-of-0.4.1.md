@@ -35,7 +35,9 @@ No record of clients is held against most promises about operators' commands, se
 
 ## What is owed
 
-- Not modelled: the oracle's gaps, the cut of a fork, merging a lost map, raising a procedure's transaction to the default level, and moving a slot with a commit.
+- Not modelled: the oracle's gaps, erasing a lost history's copies, a forwarded join, raising a procedure's transaction to the default level, and moving a slot with a commit.
 - [Tests of the simulator that had given way](shuffled-stories.md) are restored, but for two narrow cases there.
 - f3505e95 narrows the search of dumps over a difference that the manual lacks, and c682b0a2 changed what five of its seeds draw.
+- 7812a064 stops a story from spinning. A second reader found it as strict.
+- The search of migrations under feeds draws no unique index after a write for a copy that omits `USING`, since that bug is open.
 - ed8eee62 lets the simulated copy take the null at which a rewrite parks a unique value. A second reader found it as strict in all else.

@@ -2,13 +2,13 @@
 
 Status: open
 
-**Found by** a reading of the journal. None loses data. Each but the last has a story that is expected to fail, in `crates/node/tests/stories` or `testing/sim/tests/rules/splits/faults.rs`.
+**Found by** a reading of the journal. None loses data. Each but the last has a story that is expected to fail, in `crates/node/tests/stories`.
 
 | how it shows | why it is left | way out |
 |---|---|---|
 | A node restarts within 6 s of another's death, and their groups wait. | No fix is possible. The dead node and the restarted one may have committed alone. If the restarted disk is then put back, the two that run see just the same. See [the restart rule](../restart-rule.md). | `vouch` |
 | An oracle cannot be replaced while another is dead. | The command refuses at once. The cause and the fix are those of the next. | Replace the dead one first. |
-| A drain waits while a node of another zone is dead. | A group fills a demoted member's place before it makes any swap. A fix was built in which that member keeps its place, and the swap is made among the other voters. It held in 15 million states of the model `members`, and passed both stories and the random faults. It was left out, since no tester could still try a change of protocol. | Bring the dead node back, or replace it first. |
+| A drain waits while a node of another zone is dead. | A group fills a demoted member's place before it makes any swap. A fix was built in which that member keeps its place, and the swap is made among the other voters. It held in 15 million states of the model `members`, and passed both stories and the random faults. It was left out, since no tester could still try a change of protocol. It is kept as 11ae9f3c. | Bring the dead node back, or replace it first. |
 | An oracle of an older release, started on an empty folder after finalizing, halts when it sees the map. | It must not serve, and its code is already released. | Start the new release. |
 
 ## Mended

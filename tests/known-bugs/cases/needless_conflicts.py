@@ -60,3 +60,12 @@ def a_locking_cursor_takes_a_newer_row(db: Database) -> None:
     declare = "DECLARE c CURSOR FOR SELECT n FROM t JOIN generate_series(1, 1) g ON id = g AND n >= g - 1 FOR UPDATE OF t"
     error = overtaken(db).error(declare, "FETCH c", "COMMIT")
     expect(error is None, f"the cursor got {error}")
+
+
+@case("promise")
+def a_tables_size_can_be_asked_after_a_lock_and_an_unrelated_definition(db):
+    a, b = db.session(0), db.session(1)
+    a(*ACCOUNTS, "BEGIN", "TABLE t")
+    b("UPDATE t SET n = 1 WHERE id = 1", "CREATE TABLE unrelated ()")
+    code = a.error("SELECT pg_advisory_xact_lock(1)", "SELECT pg_relation_size('t')")
+    expect(code is None, f"the question got {code}")

@@ -79,3 +79,15 @@ def a_write_in_with_that_assigns_a_unique_column_keeps_pace_with_its_reader(db):
         "WITH u AS (UPDATE t SET code = code + 10 RETURNING id) SELECT moved() FROM u",
     )
     expect(seen == [(1,), (2,), (3,)], f"the function saw {seen}")
+
+
+@case("promise", coordinators=1)
+def a_write_in_with_may_shift_a_generated_key_beside_a_function(db):
+    session = db.session()
+    session(
+        "CREATE FUNCTION same(x int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN x; END'",
+        "CREATE TABLE t (id int PRIMARY KEY, place int, code int GENERATED ALWAYS AS (place * 10) STORED UNIQUE)",
+        "INSERT INTO t VALUES (4, 1), (3, 2), (2, 3), (1, 4)",
+    )
+    code = session.error("WITH u AS (UPDATE t SET place = place - 1 RETURNING place) SELECT sum(same(place)) FROM u")
+    expect(code is None, f"the shift got {code}")

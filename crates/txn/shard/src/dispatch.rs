@@ -153,6 +153,11 @@ impl Shards {
     where
         Work: Future<Output = Result<T, Refusal>> + 'static,
     {
+        if matches!(V::METHOD, Method::Write | Method::Fused | Method::Prepare)
+            && let Some(wait) = self.replica(route.shard).and_then(|it| it.wait_for_split())
+        {
+            wait.await;
+        }
         let leader = (self.find_leader(route.shard).await).map_err(Refusal::NotLeader)?;
         leader.check_route(route)?;
         if !leader.migration.is_over() && V::METHOD != Method::Recall {

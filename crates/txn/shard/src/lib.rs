@@ -95,7 +95,7 @@ pub struct Settings {
     pub page_bytes: usize,
     /// A shard that splits sends its child lots of about this size,
     pub lot_bytes: usize,
-    /// and starts afresh if this much is waiting.
+    /// and starts afresh if this much is waiting. Writers must then keep to its pace.
     pub max_backlog_bytes: usize,
     /// A shard whose changes are being read keeps this much of the latest in memory.
     pub max_tail_bytes: usize,

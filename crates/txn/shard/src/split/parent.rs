@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{SlotRange, codec};
+use base::{Instant, LocalFuture, Signal, SlotRange, codec};
 use futures_lite::future::zip;
 use futures_util::future::try_join_all;
 use multiraft::Deposed;
@@ -26,6 +26,10 @@ use crate::shards::DataNode;
 const FIRST_CUT_TIMEOUT: Duration = Duration::from_millis(300);
 /// The pause before a cut, or the news of one, is tried again.
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// A copy that has packed nothing for this long is stalled, and holds no writer back.
+const STALL: Duration = Duration::from_secs(1);
+/// A parent cuts once this many parcels have left a short backlog, though writers refill it each time.
+const MAX_CATCH_UPS: u32 = 4;
 
 /// A parent does one thing at a time: it copies to a child, or tells one that it has inherited.
 #[derive(Default)]
@@ -33,11 +37,25 @@ pub struct Splitter {
     is_busy: Cell<bool>,
     attempts: Cell<u32>,
     backlog: RefCell<Option<Backlog>>,
+    /// An attempt at this split has overflowed, so writers keep to the pace of the next.
+    is_outrun: Cell<bool>,
+    /// When the attempt began, or last packed a parcel.
+    last_progress: Cell<Instant>,
+    shortened: Signal,
 }
 
 impl Splitter {
     pub fn is_busy(&self) -> bool {
         self.is_busy.get()
+    }
+
+    fn holds_writers(&self) -> bool {
+        self.is_outrun.get() && self.backlog.borrow().as_ref().is_some_and(Backlog::is_long)
+    }
+
+    fn drop_backlog(&self) {
+        self.backlog.take();
+        self.shortened.notify();
     }
 
     /// Notes what a command has added to `batch`, which had `before` changes.
@@ -77,6 +95,20 @@ impl Replica {
                 }
             });
         }
+    }
+
+    /// What a write must wait for, if writes have outrun a split. It ends within [`STALL`].
+    pub fn wait_for_split(&self) -> Option<LocalFuture<'static, ()>> {
+        let leader_term = self
+            .leader_term()
+            .filter(|it| it.splitter.holds_writers())?;
+        let host = self.node.host.clone();
+        let left = STALL.checked_sub(host.now() - leader_term.splitter.last_progress.get())?;
+        Some(Box::pin(async move {
+            let splitter = &leader_term.splitter;
+            let shortened = splitter.shortened.wait_until(|| !splitter.holds_writers());
+            let _either_way = host.timeout(left, shortened).await;
+        }))
     }
 
     /// A leader's slots are fixed, so as in a cut it stops, and another serves those that are left.
@@ -133,7 +165,7 @@ impl Replica {
         self.spawn(leader_term, async move {
             task.await;
             own.allow_handover();
-            own.splitter.backlog.take();
+            own.splitter.drop_backlog();
             own.splitter.is_busy.set(false);
         });
     }
@@ -201,6 +233,10 @@ impl SplitAttempt {
     fn new(replica: &Rc<Replica>, leader_term: &Rc<LeaderTerm>, child: Child) -> Self {
         let backlog = Backlog::new(child.route.slots, &replica.node.settings);
         leader_term.splitter.backlog.replace(Some(backlog));
+        leader_term
+            .splitter
+            .last_progress
+            .set(replica.node.host.now());
         Self {
             replica: replica.clone(),
             leader_term: leader_term.clone(),
@@ -218,7 +254,7 @@ impl SplitAttempt {
             // So that the cut is left with about one lot, to a child that has just answered.
             self.deliver().await?;
             self.send(Vec::new()).await?;
-            self.send_backlog(1).await?;
+            self.catch_up().await?;
             if let Some(handover_state) = self.cut(&pages).await? {
                 break handover_state;
             }
@@ -226,7 +262,8 @@ impl SplitAttempt {
             self.leader_term.allow_handover();
             self.replica.node.host.sleep(RETRY_PAUSE).await;
         };
-        self.leader_term.splitter.backlog.take();
+        self.leader_term.splitter.is_outrun.set(false);
+        self.leader_term.splitter.drop_backlog();
         let (replica, child) = (&self.replica, &self.child);
         (replica.tell_child(&self.courier, child, self.handed, Some(handover_state))).await;
         let state = replica.state.borrow();
@@ -291,7 +328,7 @@ impl SplitAttempt {
         let rest = replica
             .node
             .host
-            .timeout(self.cut_timeout, self.send_backlog(0));
+            .timeout(self.cut_timeout, self.send_backlog());
         let sent = rest.await;
         if sent.is_err() && !base::planted!("never-wait-longer-for-a-child") {
             self.cut_timeout = self.cut_timeout.saturating_mul(2);
@@ -319,9 +356,19 @@ impl SplitAttempt {
         Ok(has_split_off.then_some(given))
     }
 
-    /// Sends parcels until at most `lots` are waiting.
-    async fn send_backlog(&mut self, lots: usize) -> Result<(), Dropped> {
-        while self.backlog(|backlog| backlog.lots()) > lots {
+    /// Sends parcels until one lot is waiting, or the backlog gets no shorter.
+    async fn catch_up(&mut self) -> Result<(), Dropped> {
+        let mut catch_ups = 0;
+        while self.backlog(|backlog| backlog.lots()) > 1 && catch_ups < MAX_CATCH_UPS {
+            self.pack(Vec::new())?;
+            catch_ups += u32::from(!self.backlog(|backlog| backlog.is_long()));
+            self.deliver().await?;
+        }
+        Ok(())
+    }
+
+    async fn send_backlog(&mut self) -> Result<(), Dropped> {
+        while self.backlog(|backlog| backlog.lots()) > 0 {
             self.send(Vec::new()).await?;
         }
         Ok(())
@@ -334,7 +381,11 @@ impl SplitAttempt {
 
     /// Makes the next parcel, of the `items` of a page and then some of the backlog.
     fn pack(&mut self, mut items: Vec<u8>) -> Result<(), Overflowed> {
-        self.backlog(|backlog| backlog.pack(&mut items))?;
+        let splitter = &self.leader_term.splitter;
+        (self.backlog(|backlog| backlog.pack(&mut items)))
+            .inspect_err(|_| splitter.is_outrun.set(true))?;
+        splitter.last_progress.set(self.replica.node.host.now());
+        splitter.shortened.notify();
         let (route, from, items) = (self.child.route, self.handed, items.into());
         let verb = Parcel { from, items };
         assert!(self.parcel.replace(ToShard { route, verb }).is_none());

@@ -89,6 +89,11 @@ impl Backlog {
         self.lots.len()
     }
 
+    /// Whether it would fill half of a parcel, or is halfway to overflowing.
+    pub fn is_long(&self) -> bool {
+        2 * self.bytes > self.max_bytes.min(MAX_LOTS_IN_PARCEL * self.lot_bytes)
+    }
+
     /// Moves the oldest lots to the end of a parcel's `items`.
     pub fn pack(&mut self, items: &mut Vec<u8>) -> Result<(), Overflowed> {
         if self.has_overflowed {

@@ -261,9 +261,7 @@ fn a_split_ends_though_its_child_takes_longer_to_answer_than_the_first_cut_waits
     });
 }
 
-/// An open bug. See journal/bugs/waits-of-membership.md.
 #[test]
-#[should_panic(expected = "the split ends")]
 fn a_split_ends_though_its_rows_are_written_faster_than_they_are_copied() {
     let mut settings = node::Settings::default();
     (

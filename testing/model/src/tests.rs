@@ -27,6 +27,10 @@ const REINSTATEMENT_BESIDE_A_NEWCOMER: Swap = Swap {
     max_term: 2,
     ..REINSTATEMENT
 };
+const SWAP_BESIDE_THE_DEMOTED: Swap = Swap {
+    first: Step::PairJoint,
+    ..REINSTATEMENT_BESIDE_A_NEWCOMER
+};
 
 fn assert_safe(swap: Swap) {
     let checker = swap.checker().spawn_dfs().join();
@@ -108,4 +112,10 @@ fn without_any_one_rule_a_reinstatement_is_unsafe() {
     ] {
         assert_needs(REINSTATEMENT_BESIDE_A_NEWCOMER, rule);
     }
+}
+
+#[test]
+fn one_of_two_voters_is_replaced_though_the_demoted_may_be_reinstated_at_any_step() {
+    assert_safe(SWAP_BESIDE_THE_DEMOTED);
+    assert_needs(SWAP_BESIDE_THE_DEMOTED, SwapRule::AReinstatedSwapStaysJoint);
 }

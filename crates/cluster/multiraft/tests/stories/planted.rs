@@ -140,6 +140,7 @@ fn each_planted_bug_fails_the_story_that_is_about_it() {
     bugs.retain(|bug| {
         ![
             "answer-another-cores-call",
+            "await-the-demoted",
             "commit-below-a-later-version",
             "compute-on-the-serving-thread",
             "finish-unwanted-jobs",

@@ -30,11 +30,14 @@ Which fixes cost `interactive` its tenth was not traced. One connection's pipeli
 | pipelines with no fault, and with overlapping ones, 600 s each | f4f84b0a | held |
 | the searches, for about an hour each | builds shortly before 65826a2a | Feeds and routines were clean. Dumps differed at seed 450, and writes found three bugs. Those are mended |
 | the simulator | likewise | about 9,850 fresh seeds, and not the 50,000 that were wanted |
+| the testers' 305 cases of 0.4.0, on a busy machine | 1f48cfee | 301 passed. Two lacked Debezium's jars, and one had the old command of a manual page: set up rightly, those passed. **`the_plans_of_short_statements_stay_within_memory` ran out of time**, as 0.4.0 did beside it |
+| a rolling upgrade from the real 0.4.0, back and forward again, with a feed, a following backup and crashes | ce875313 | passed |
 
 No record of clients is held against most promises about operators' commands, security and limits. Only other tests cover those.
 
 ## What is owed
 
+- No new tester has run 888b2515, 38bb3df4, bf600857, 472ded61, a69cb149 or 5c24afe1.
 - Not modelled: the oracle's gaps, erasing a lost history's copies, a forwarded join, raising a procedure's transaction to the default level, and moving a slot with a commit.
 - [Tests of the simulator that had given way](shuffled-stories.md) are restored, but for two narrow cases there.
 - f3505e95 narrows the search of dumps over a difference that the manual lacks, and c682b0a2 changed what five of its seeds draw.

@@ -20,6 +20,12 @@ Some shard cannot yet say when that was. It may be hours ago.";
 const FORKED: &str = "\
 Some shards have commits that the oracles have lost, so the cluster has two histories.
 It will go back to just before they parted.";
+const ERASES: &str = "\
+Nodes that were in the lost history will erase their copies of any shard that others serve.
+Commits that only those copies have will be in no file. Copy those nodes' folders first.";
+const ERASED: &str = "\
+nothing was discarded, but commits that only the lost history's copies had may be gone
+check your own records from when the oracles' folders were copied";
 const RESUMES: &str =
     "An earlier recovery has stopped the cluster, and did not finish. This will finish it.";
 const IN_PART: &str = "\
@@ -84,6 +90,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         None if done.is_overtaken => {
             say("another run has ended this recovery, and discarded nothing")?
         }
+        None if done.erases_copies => say(ERASED)?,
         None => say(describe_no_known_loss(done.unproven_after))?,
         Some(Loss::After(cut)) => say(format!(
             "the cluster is as it was at {}; {} since then are in {}",
@@ -166,6 +173,7 @@ fn describe_groups(plan: &RecoveryPlan) -> String {
         (has(|it| it == GroupId::ORACLE), ORACLE_LOSSES),
         (plan.is_resumed, RESUMES),
         (plan.has_forked, FORKED),
+        (plan.erases_copies, ERASES),
     ];
     let mut parts = vec![copies.join("\n")];
     parts.extend(losses.iter().filter(|it| it.0).map(|it| it.1.to_owned()));

@@ -57,6 +57,8 @@ pub struct RecoveryPlan {
     pub unproven_after: Option<Timestamp>,
     /// Some shards have commits that the oracles have lost, so the cluster must go back.
     pub has_forked: bool,
+    /// Nodes with a lost history's map will erase their copies of the shards that others serve.
+    pub erases_copies: bool,
     /// Another run ended the recovery, and `loss` is what that one chose.
     pub is_overtaken: bool,
 }
@@ -510,6 +512,7 @@ impl RecoveryPlan {
             changes,
             likely_cut,
             has_forked,
+            erases_copies,
             is_overtaken: _,
             unproven_after: _,
         } = news;
@@ -522,6 +525,7 @@ impl RecoveryPlan {
         self.unheard.extend(unheard);
         self.is_resumed |= is_resumed;
         self.has_forked |= has_forked;
+        self.erases_copies |= erases_copies;
         Ok(true)
     }
 
@@ -534,6 +538,7 @@ impl RecoveryPlan {
         self.evicted.retain(|it| !agreed.evicted.contains(it));
         self.unheard.retain(|it| !agreed.unheard.contains(it));
         self.has_forked &= !agreed.has_forked;
+        self.erases_copies &= !agreed.erases_copies;
         self.loss.take_if(|it| Some(*it) == agreed.loss);
         self
     }
@@ -627,6 +632,7 @@ impl<'a> Scene<'a> {
             groups: self.last_copies.iter().map(describe).collect(),
             evicted: lost.map(|it| it.name.clone()).collect(),
             unheard: unheard.map(|it| it.name.clone()).collect(),
+            erases_copies: (self.lost_maps.as_ref()).is_some_and(|it| !it.served.is_empty()),
             ..RecoveryPlan::default()
         }
     }

@@ -259,7 +259,8 @@ async fn go_on_without_the_third_copy(cluster: &Cluster<'_>, also_split: Option<
     }
     cluster.start(&DATA[..1]);
     cluster.settled().await;
-    cluster.admin().go_back(|_| true).await.unwrap();
+    let agreed = cluster.admin().go_back(|_| true).await.unwrap();
+    assert!(agreed.erases_copies);
     assert!(cluster.machine(DATA[0]).is_up());
     assert_serves(cluster, &DATA).await;
 }

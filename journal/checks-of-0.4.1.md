@@ -26,18 +26,21 @@ Which fixes cost `interactive` its tenth was not traced. One connection's pipeli
 | check | on | result |
 |---|---|---|
 | the promises, at a load of 50 to 230 | cc3a2ffd, f4f84b0a, and three times on 65826a2a | Every verdict of safety held. **`answers` was [broken each time](bugs/kx-long-pipelines-in-the-check.md)**, and `recovers` once. With seed 162147, a `CREATE INDEX` twice got no answer in 75 s |
+| the promises, with followers, seed 162147, 330 s, at a load of 6 to 20 | ce875313 | 28 faults and 231,451 commits. 46 verdicts held, `answers` among them. **`refusals` was broken**: one of a crowd's 26 refusals was timed at 1.9987 s, where 2 s is promised. That is not traced |
 | a tester's record of 45,774 commits under 65 faults | 65826a2a | It matched a serial replay on PostgreSQL, as did a feed's copy |
 | pipelines with no fault, and with overlapping ones, 600 s each | f4f84b0a | held |
 | the searches, for about an hour each | builds shortly before 65826a2a | Feeds and routines were clean. Dumps differed at seed 450, and writes found three bugs. Those are mended |
 | the simulator | likewise | about 9,850 fresh seeds, and not the 50,000 that were wanted |
 | the testers' 305 cases of 0.4.0, on a busy machine | 1f48cfee | 301 passed. Two lacked Debezium's jars, and one had the old command of a manual page: set up rightly, those passed. **`the_plans_of_short_statements_stay_within_memory` ran out of time**, as 0.4.0 did beside it |
 | a rolling upgrade from the real 0.4.0, back and forward again, with a feed, a following backup and crashes | ce875313 | passed |
+| power cuts, 8 rounds | ce875313 | 66 disks were cut, and nothing acknowledged was lost |
+| the 242 tests of real processes, nine times, at a load of 40 to 190 | 1f48cfee | Eight runs passed. In one, both runs of the SQL scripts overran their limit of 300 s, at a lower priority than a whole gate beside them. They otherwise took 104 to 191 s |
 
 No record of clients is held against most promises about operators' commands, security and limits. Only other tests cover those.
 
 ## What is owed
 
-- No new tester has run 888b2515, 38bb3df4, bf600857, 472ded61, a69cb149 or 5c24afe1.
+- No new tester has run 888b2515, 38bb3df4, bf600857, 472ded61, a69cb149, 5c24afe1, f077ac90, 81c4f52f or 30d3f29d. In one tester's overloaded run, a split under heavy writes had not ended in 30 s.
 - Not modelled: the oracle's gaps, erasing a lost history's copies, a forwarded join, raising a procedure's transaction to the default level, and moving a slot with a commit.
 - [Tests of the simulator that had given way](shuffled-stories.md) are restored, but for two narrow cases there.
 - f3505e95 narrows the search of dumps over a difference that the manual lacks, and c682b0a2 changed what five of its seeds draw.

@@ -7,6 +7,7 @@
 //!
 //! In a second search A demotes C, and later promotes it again. In further ones any of the three may
 //! also stand with C reinstated, once a register outside the group says so, and D may take C's place.
+//! Or D takes B's place while C stays demoted.
 //! In the last, an operator's word that A is gone stands in for the register.
 //!
 //! Entries hold no commands, since the first entry of each term is as easily lost as any other.
@@ -24,6 +25,8 @@ type Log = SmallVec<[Entry; 8]>;
 const OLD_VOTERS: Set = 0b0111;
 const NEW_VOTERS: Set = 0b1011;
 const PAIR: Set = 0b0011;
+const WITHOUT_B: Set = 0b1101;
+const NEW_PAIR: Set = 0b1001;
 const EVERYONE: Set = 0b1111;
 const LEAVER: usize = 2;
 
@@ -79,6 +82,16 @@ pub enum Step {
     NewcomerAnnounced,
     NewcomerWithdrawn,
     JointNewcomer,
+    /// D is to take the place of B, while C is demoted.
+    PairAnnounced,
+    PairJoint,
+    PairLeft,
+    PairSettled,
+    /// The same four, once C is reinstated.
+    TrioAnnounced,
+    TrioJoint,
+    TrioLeft,
+    TrioSettled,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -190,16 +203,19 @@ pub enum Action {
 impl Step {
     fn voters(self) -> Set {
         match self {
-            Self::Learning | Self::Announced | Self::Withdrawn => OLD_VOTERS,
-            Self::Joint => EVERYONE,
-            Self::Left | Self::Settled | Self::JointNewcomer => NEW_VOTERS,
+            Self::Learning | Self::Announced | Self::Withdrawn | Self::TrioAnnounced => OLD_VOTERS,
+            Self::Joint | Self::TrioJoint => EVERYONE,
+            Self::Left | Self::Settled | Self::JointNewcomer | Self::PairJoint => NEW_VOTERS,
             Self::Three | Self::JointDemotion | Self::JointPromotion | Self::Promoted => OLD_VOTERS,
             Self::JustDemoted
             | Self::Demoted
             | Self::PromotionAnnounced
             | Self::PromotionWithdrawn
             | Self::NewcomerAnnounced
-            | Self::NewcomerWithdrawn => PAIR,
+            | Self::NewcomerWithdrawn
+            | Self::PairAnnounced => PAIR,
+            Self::PairLeft | Self::PairSettled => NEW_PAIR,
+            Self::TrioLeft | Self::TrioSettled => WITHOUT_B,
         }
     }
 
@@ -208,6 +224,8 @@ impl Step {
         match self {
             Self::Joint => is_majority(OLD_VOTERS) && is_majority(NEW_VOTERS),
             Self::JointDemotion | Self::JointPromotion | Self::JointNewcomer => is_majority(PAIR),
+            Self::PairJoint => is_majority(PAIR) && is_majority(NEW_PAIR),
+            Self::TrioJoint => is_majority(OLD_VOTERS) && is_majority(WITHOUT_B),
             _ => is_majority(self.voters()),
         }
     }
@@ -299,12 +317,15 @@ impl Swap {
 
     fn witnesses(&self, step: Step) -> Set {
         match step {
-            Step::Announced => EVERYONE,
+            Step::Announced | Step::TrioAnnounced | Step::TrioLeft => EVERYONE,
             Step::Withdrawn | Step::Left if self.keeps(SwapRule::FormerElectorsAreWitnesses) => {
                 EVERYONE
             }
             Step::PromotionAnnounced => OLD_VOTERS,
-            Step::NewcomerAnnounced | Step::NewcomerWithdrawn => NEW_VOTERS,
+            Step::NewcomerAnnounced
+            | Step::NewcomerWithdrawn
+            | Step::PairAnnounced
+            | Step::PairLeft => NEW_VOTERS,
             Step::JustDemoted | Step::PromotionWithdrawn
                 if self.keeps(SwapRule::FormerElectorsAreWitnesses) =>
             {
@@ -317,6 +338,12 @@ impl Swap {
     /// The configuration that counts C as a voter, in place of one that does not.
     fn reinstated(&self, step: Step) -> Option<Step> {
         match step {
+            Step::PairJoint if self.keeps(SwapRule::AReinstatedSwapStaysJoint) => {
+                Some(Step::TrioJoint)
+            }
+            Step::PairAnnounced | Step::PairJoint => Some(Step::TrioAnnounced),
+            Step::PairLeft => Some(Step::TrioLeft),
+            Step::PairSettled => Some(Step::TrioSettled),
             Step::NewcomerAnnounced => Some(Step::Announced),
             Step::NewcomerWithdrawn => Some(Step::Withdrawn),
             Step::JointNewcomer if self.keeps(SwapRule::AReinstatedSwapStaysJoint) => {
@@ -376,9 +403,9 @@ impl Swap {
             }
             Action::Withdraw(me) => {
                 let step = match group.settled_step(me)? {
-                    Step::Announced => Step::Withdrawn,
+                    Step::Announced | Step::TrioAnnounced => Step::Withdrawn,
                     Step::PromotionAnnounced => Step::PromotionWithdrawn,
-                    Step::NewcomerAnnounced => Step::NewcomerWithdrawn,
+                    Step::NewcomerAnnounced | Step::PairAnnounced => Step::NewcomerWithdrawn,
                     _ => return None,
                 };
                 group.replicas[me].append(me, step);
@@ -404,7 +431,17 @@ impl Swap {
             Step::JointPromotion => Step::Promoted,
             Step::NewcomerAnnounced => Step::JointNewcomer,
             Step::NewcomerWithdrawn => Step::PromotionAnnounced,
-            Step::Three
+            Step::PairAnnounced => Step::PairJoint,
+            Step::PairJoint if leader != 1 => Step::PairLeft,
+            Step::PairLeft => Step::PairSettled,
+            Step::TrioAnnounced => Step::TrioJoint,
+            Step::TrioJoint if leader != 1 => Step::TrioLeft,
+            Step::TrioLeft => Step::TrioSettled,
+            Step::PairJoint
+            | Step::PairSettled
+            | Step::TrioJoint
+            | Step::TrioSettled
+            | Step::Three
             | Step::JointDemotion
             | Step::PromotionWithdrawn
             | Step::Promoted
@@ -461,8 +498,8 @@ impl Swap {
         let [from, to] = group.replicas.get_disjoint_mut([leader, follower]).ok()?;
         let is_voter = self.electorate(from).voters() & 1 << follower != 0;
         let is_barred = is_voter && self.keeps(SwapRule::OnlyLearnersCopyWhileAsking);
-        let has_left =
-            follower == LEAVER && !is_voter && self.reinstated(from.last().step).is_none();
+        let has_left = !is_voter
+            && (follower == 1 || follower == LEAVER && self.reinstated(from.last().step).is_none());
         let Role::Leader { holders, .. } = &mut from.role else {
             return None;
         };
@@ -523,7 +560,11 @@ impl Swap {
             && has_no_vote
             && !self.may_be_reinstated(other, inquiry.registered)
             && self.reinstated(last.step).is_some()
-            && PAIR & 1 << answerer != 0;
+            && match last.step {
+                Step::PairJoint => false,
+                Step::PairLeft | Step::PairSettled => NEW_PAIR & 1 << answerer != 0,
+                _ => PAIR & 1 << answerer != 0,
+            };
         if other.position() > inquiry.best && self.keeps(SwapRule::AnswersNameWitnesses) {
             (inquiry.best, inquiry.witnesses) = (other.position(), self.witnesses(last.step));
             inquiry.may_be_reinstated = self.may_be_reinstated(other, inquiry.registered);
@@ -683,10 +724,9 @@ impl Model for Swap {
             Property::<Self>::always(KEPT, |_, group| group.broken != Some(KEPT)),
             Property::<Self>::sometimes("the swap ends", |_, group| {
                 group.old_disks > 0
-                    && group
-                        .committed
-                        .iter()
-                        .any(|it| matches!(it.step, Step::Settled | Step::Promoted))
+                    && group.committed.iter().any(|it| {
+                        matches!(it.step, Step::Settled | Step::Promoted | Step::PairSettled)
+                    })
             }),
         ]
     }

@@ -28,6 +28,10 @@ const REINSTATEMENT_BESIDE_A_NEWCOMER: Swap = Swap {
     max_term: 2,
     ..REINSTATEMENT
 };
+const SWAP_BESIDE_THE_DEMOTED: Swap = Swap {
+    first: Step::PairJoint,
+    ..REINSTATEMENT_BESIDE_A_NEWCOMER
+};
 
 fn assert_safe(swap: Swap) {
     let checker = swap.checker().spawn_dfs().join();
@@ -120,4 +124,10 @@ fn an_operators_word_stands_in_for_the_register_only_if_it_lapses_unused() {
     };
     assert_safe(vouching);
     assert_needs(vouching, SwapRule::AnUnusedWordLapses);
+}
+
+#[test]
+fn one_of_two_voters_is_replaced_though_the_demoted_may_be_reinstated_at_any_step() {
+    assert_safe(SWAP_BESIDE_THE_DEMOTED);
+    assert_needs(SWAP_BESIDE_THE_DEMOTED, SwapRule::AReinstatedSwapStaysJoint);
 }

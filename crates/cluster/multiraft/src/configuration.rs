@@ -14,6 +14,7 @@
 //! need not wait for its answer. It is promoted as soon as it answers. Demotion never makes a quorum
 //! smaller: a group of three keeps two voters and needs both, and one of five keeps three and needs all.
 //! So a majority of the voters and the demoted together always holds a voter that has every commit.
+//! Meanwhile another voter may be swapped, and the demoted keep their places.
 
 use base::{NodeId, codec};
 use serde::{Deserialize, Serialize};
@@ -198,7 +199,8 @@ impl Configuration {
     /// This configuration with the demoted as voters, if each of its quorums meets each of this one's.
     ///
     /// A newcomer that is being promoted takes the place of the last of the demoted, and another log may
-    /// show that as done. So its promotion becomes a swap of those two, at the same stage.
+    /// show that as done. So its promotion becomes a swap of those two, at the same stage. Its swap for a
+    /// voter stays as it is.
     pub fn reinstated(&self) -> Option<Self> {
         let voters = Vec::from_iter(self.voters.iter().chain(self.demoted()).cloned());
         let is_demoting = self.joint_swap().is_some_and(|it| it.incoming.is_none());
@@ -208,10 +210,13 @@ impl Configuration {
         let is_sound = (self.voters.len() < voters.len() || is_demoting)
             && self.voters.len() >= self.fewest_voters()
             && voters.len() <= self.goal.members.len()
-            && self
-                .swap
-                .is_none_or(|(it, _)| it.incoming.and(it.outgoing).is_none());
-        let outgoing = voters.last().map(|it| it.node);
+            && (newcomer.is_some()
+                || self
+                    .swap
+                    .is_none_or(|(it, _)| it.incoming.and(it.outgoing).is_none()));
+        let outgoing = newcomer
+            .and_then(|(it, _)| it.outgoing)
+            .or(voters.last().map(|it| it.node));
         is_sound.then(|| Self {
             learners: self.learners[voters.len() - self.voters.len()..].to_vec(),
             voters,
@@ -336,22 +341,30 @@ impl Configuration {
     /// A voter leaves only for a learner that has a copy, unless no more are wanted. The first to
     /// go is one that is of no help, and the last is the leader. But a machine or a zone that has all the
     /// voters that the goal gives it takes a newcomer only in exchange for one of its own.
+    ///
+    /// A vacancy is filled first, unless it is kept for a demoted member that is wanted and still away.
     fn step_to_goal(&self, leader: NodeId, health: impl Fn(NodeId) -> Health) -> Option<Swap> {
         let wanted = self.goal.members.iter().map(|member| member.node);
-        let mut missing = wanted.filter(|&node| !names(&self.voters, node)).peekable();
+        let missing = wanted.filter(|&node| !names(&self.voters, node));
         let is_ready = |&node: &NodeId| names(&self.learners, node) && health(node).has_copy;
         let is_full = |node, part: fn(Site) -> u64| {
             let shares = |it: &&Member| part(health(it.node).site) == part(health(node).site);
             self.voters.iter().filter(shares).count()
                 >= self.goal.members.iter().filter(shares).count()
         };
-        if self.vacancies() > 0 {
+        let is_kept = |it: &NodeId| {
+            names(&self.goal.members, *it)
+                && !health(*it).is_prompt
+                && !base::planted!("await-the-demoted")
+        };
+        if self.vacancies() > self.promotable().filter(is_kept).count() {
             let missing = missing.filter(|&node| !is_full(node, |it| it.zone));
             let mut candidates = missing.chain(self.demoted().map(|it| it.node));
             let returned = || self.promotable().find(|&it| health(it).is_prompt);
             let (incoming, outgoing) = (Some(candidates.find(is_ready).or_else(returned)?), None);
             return Some(Swap { incoming, outgoing });
         }
+        let mut missing = missing.filter(|it| !self.is_demoted(*it)).peekable();
         let incoming = match missing.peek() {
             Some(_) => Some(missing.find(is_ready)?),
             None => None,

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use base::{Address, ShardId};
+use base::{Address, ClusterVersion, ShardId};
 use placement::{ClusterMap, NodeInfo, REPLICAS, Role, Standing, Survey, Unavailable};
 
 /// What to do if a node's leaving would put a shard's copies closer together.
@@ -43,8 +43,8 @@ pub enum Objection {
     #[error("oracles are replaced one at a time, and another is being replaced")]
     OneOracleAtATime,
     #[error(
-        "{name} cannot be replaced while the oracle {down} is down\n\
-         hint: bring back {down}, or replace it first"
+        "{name} cannot be replaced while the oracle {down} is down, and still has its vote\n\
+         hint: bring back {down}, replace it first, or wait until `ledgerline status` says that it has no vote"
     )]
     OracleDown { name: String, down: String },
     #[error(
@@ -240,7 +240,15 @@ pub(super) fn check_replacement(
     }
     // A dead newcomer has no vote that the next would wait for, so it holds up no other's replacement.
     let is_newcomer = |node: &NodeInfo| oracle_membership.newcomers().any(|it| it == node);
-    let mut others = others.filter(|it| !is_newcomer(it));
+    // Nor has one that is demoted. But a leader of release 0.4.0 would wait for it all the same.
+    let status = survey.status();
+    let is_demoted = |node: &NodeInfo| {
+        map.cluster_version() >= ClusterVersion::V7
+            && [&status.oracle, &status.map]
+                .iter()
+                .all(|it| it.demoted.contains(&node.name))
+    };
+    let mut others = others.filter(|it| !is_newcomer(it) && !is_demoted(it));
     match others.find(|it| it.standing == Standing::Active && survey.of(it).is_none()) {
         Some(down) => {
             let down = down.name.clone();

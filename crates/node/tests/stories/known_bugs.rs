@@ -3,7 +3,6 @@
 
 use crate::cluster::{A_WHILE, DATA, ORACLES, Recover, has_leaders, tell};
 use crate::last_copy::fill;
-use crate::oracles::{add_spare, remove};
 use crate::rot::{found_with_rows, in_shard};
 
 /// See journal/bugs/hx-losses-that-remain.md.
@@ -46,7 +45,7 @@ fn the_rest_serve_though_an_oracle_and_a_data_node_are_lost_as_a_third_node_retu
     });
 }
 
-/// See journal/bugs/waits-of-membership.md, as for the next two.
+/// See journal/bugs/waits-of-membership.md.
 #[test]
 #[should_panic(expected = "a group waits")]
 fn a_node_restarts_just_as_another_dies() {
@@ -55,17 +54,5 @@ fn a_node_restarts_just_as_another_dies() {
         cluster.crash(&["data-1", "data-2"]);
         cluster.start(&["data-2"]);
         assert!(has_leaders(&cluster.settled().await), "a group waits");
-    });
-}
-
-#[test]
-#[should_panic(expected = "OracleDown")]
-fn an_oracle_is_replaced_while_another_is_dead() {
-    tell(async |cluster| {
-        cluster.found().await;
-        add_spare(cluster, "oracle-4", "oracle-3").await;
-        cluster.crash(&["oracle-1"]);
-        cluster.settled().await;
-        remove(cluster, "oracle-2", "oracle-3").await.unwrap();
     });
 }

@@ -371,3 +371,21 @@ fn a_coordinator_that_was_paused_while_every_oracle_was_replaced_serves_again() 
             .unwrap();
     });
 }
+
+#[test]
+fn an_oracle_is_replaced_while_another_is_dead() {
+    tell_catching(&["await-the-demoted"], async |cluster| {
+        cluster.found().await;
+        add_spare(cluster, "oracle-4", "oracle-3").await;
+        cluster.crash(&["oracle-1"]);
+        cluster.settled().await;
+        let removal = remove(cluster, "oracle-2", "oracle-3");
+        let removal = cluster.sim.host().timeout(A_WHILE, removal).await;
+        removal.expect("the replacement waits").unwrap();
+        cluster.start(&["oracle-1"]);
+        cluster.settled().await;
+        cluster.crash(&["oracle-3"]);
+        let create = "CREATE TABLE t (id int PRIMARY KEY)";
+        cluster.connect().await.query(create).await.unwrap();
+    });
+}

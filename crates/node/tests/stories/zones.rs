@@ -255,11 +255,9 @@ fn a_drain_that_loses_its_only_heir_goes_on_only_by_force() {
     });
 }
 
-/// An open bug. See journal/bugs/waits-of-membership.md.
 #[test]
-#[should_panic(expected = "the drain waits")]
 fn a_node_is_drained_while_another_zone_is_down() {
-    tell(async |cluster| {
+    tell_catching(&["await-the-demoted"], async |cluster| {
         found_with_two_heirs(cluster).await;
         cluster.crash(&["data-1"]);
         cluster.sim.sleep(A_WHILE / 2).await;

@@ -140,6 +140,7 @@ fn each_planted_bug_fails_the_story_that_is_about_it() {
     bugs.retain(|bug| {
         ![
             "answer-another-cores-call",
+            "await-the-demoted",
             "catch-up-until-the-disk-is-full",
             "commit-below-a-later-version",
             "compute-on-the-serving-thread",

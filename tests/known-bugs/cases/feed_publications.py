@@ -59,7 +59,7 @@ def a_feed_ends_at_a_commit_from_before_the_publication_that_it_has_changed_to(d
 
 @case("lost")
 def a_feed_ends_at_an_outbox_row_between_a_publication_and_its_namesake(db):
-    """Open: it leaves neither a version nor a change log."""
+    """It leaves no version of a row."""
     run = followed(db)
     run(DROP, f"{INSERT}; DELETE FROM orders WHERE id = 2", PUBLISH)
     expect_to_end(run)
@@ -69,7 +69,7 @@ def a_feed_ends_at_an_outbox_row_between_a_publication_and_its_namesake(db):
 def a_feed_goes_on_if_no_absent_publication_was_relied_on(db):
     """While one is away its table is only rewritten, and a further one comes after a write to its table."""
     run = followed(db)
-    run(DROP, "INSERT INTO other VALUES (1)", PUBLISH, f"{DROP}; ALTER TABLE orders ALTER id TYPE bigint; {PUBLISH}")
+    run(DROP, "CREATE UNLOGGED TABLE scratch AS SELECT 1", PUBLISH, f"{DROP}; ALTER TABLE orders ALTER id TYPE bigint; {PUBLISH}")
     run(DROP, "ALTER TABLE orders ALTER id TYPE int", PUBLISH)
     messages = run("CREATE PUBLICATION more FOR ALL TABLES", INSERT, take("books, more"))
     expect(messages == [(4,)], f"the feed has {messages} messages")
@@ -85,10 +85,49 @@ def a_feed_may_change_to_a_wider_publication(db):
 
 @case("lost")
 def a_feed_ends_at_a_commit_before_a_namesake_that_lacks_its_table(db):
-    """Open: a gap is judged by the tables that the new publication has as it is read."""
+    """The table may be added later."""
     run = followed(db)
     run(DROP, INSERT, "CREATE PUBLICATION books")
     expect_to_end(run)
+
+
+REWRITE, OUTBOX = "ALTER TABLE orders ALTER id TYPE bigint USING id + 0", f"{INSERT}; DELETE FROM orders WHERE id = 2"
+GAPS = [
+    [DROP, f"{REWRITE}; {INSERT}", PUBLISH],
+    [DROP, f"{REWRITE}; DELETE FROM orders", PUBLISH],
+    [DROP, f"{INSERT}; {PUBLISH}"],
+    [DROP, f"{INSERT}; DROP TABLE orders", "CREATE PUBLICATION books"],
+    [DROP, "CREATE TABLE third AS SELECT 1; CREATE PUBLICATION books FOR ALL TABLES"],
+    [DROP, "INSERT INTO other VALUES (1)", PUBLISH],
+    [DROP, "BEGIN", INSERT, "SAVEPOINT s", REWRITE, "ROLLBACK TO s", "DELETE FROM orders WHERE id = 2", "COMMIT", PUBLISH],
+    [DROP, f"DO $$ BEGIN {OUTBOX}; COMMIT; END $$", PUBLISH],
+    ["CREATE PUBLICATION second", DROP, f"ALTER TABLE other ADD note text; {INSERT}", PUBLISH],
+    ["CREATE PUBLICATION second", DROP, INSERT, "ALTER PUBLICATION second RENAME TO books"],
+    ["ALTER PUBLICATION books RENAME TO second", "ALTER PUBLICATION second DROP TABLE orders", OUTBOX, PUBLISH],
+]
+
+
+@case("lost", seconds=90)
+def a_feed_ends_at_any_write_while_its_publication_is_absent(db):
+    """Whatever else its transaction does, and whichever table it writes."""
+    run, skipped = db.session(), []
+    for steps in GAPS:
+        followed(db)(*steps)
+        if run.error(take()) != "42704":
+            skipped.append(steps)
+        run("SELECT pg_drop_replication_slot('reader')", "DROP PUBLICATION IF EXISTS books, second")
+        run("DROP TABLE IF EXISTS orders, other, third")
+    expect(not skipped, f"the feed went past {len(skipped)}: {skipped}")
+
+
+@case("hang")
+def a_feed_goes_on_if_nothing_is_committed_while_its_publication_is_absent(db):
+    """Afterwards, rows come and go in a table that it lacks."""
+    run = followed(db)
+    run(DROP, "BEGIN", "SAVEPOINT s", OUTBOX, "ROLLBACK TO s", REWRITE, "COMMIT", "SELECT FROM orders FOR UPDATE", PUBLISH)
+    run(f"INSERT INTO other VALUES (1); DELETE FROM other; {OUTBOX}")
+    kinds = [kind for kind, _, _ in feed(run)]
+    expect(kinds == ["I", "D"], f"the feed has {kinds}")
 
 
 def delete_across(db, publish, change):

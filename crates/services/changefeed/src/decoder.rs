@@ -92,10 +92,10 @@ impl<'a> Decoder<'a> {
             Log::keeping(self.kept_bytes),
             NetChanges::keeping(self.kept_bytes),
         );
-        let (mut has_definitions, mut redefinition) = (false, None);
+        let mut redefinition = None;
         while let Some(change) = self.source.next_internal_of(commit).await? {
             match change.key.table() {
-                TableId::DEFINITIONS => has_definitions = true,
+                TableId::DEFINITIONS => log.has_definitions = true,
                 TableId::MOVE_MARKERS => net
                     .moved_from
                     .extend(Key::from_bytes(change.key.primary_key()).map(|it| it.table())),
@@ -104,6 +104,7 @@ impl<'a> Decoder<'a> {
             }
         }
         log.check_whole()?;
+        let has_definitions = log.has_definitions;
         if has_definitions && !self.unserved.is_empty() {
             Box::pin(self.check_none_emptied(commit)).await?;
         }
@@ -124,7 +125,8 @@ impl<'a> Decoder<'a> {
                 && !log.covers(table)
             {
                 self.subscription
-                    .check_served(&self.published, table, commit)?;
+                    .check_served(&self.published, table, commit, has_definitions)
+                    .await?;
             }
             if !redefinition
                 .as_mut()
@@ -216,7 +218,9 @@ impl<'a> Decoder<'a> {
             if (before.catalog.table(table.oid))
                 .is_some_and(|it| it.emptied_into != table.emptied_into)
             {
-                self.subscription.check_served(before, table.oid, commit)?;
+                self.subscription
+                    .check_served(before, table.oid, commit, true)
+                    .await?;
             }
         }
         Ok(())

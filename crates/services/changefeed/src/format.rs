@@ -62,7 +62,7 @@ pub enum Record {
         has_new_key: bool,
     },
     Retyping(Retyping),
-    /// The transaction has written this table while its own definitions kept that from being published.
+    /// The transaction has written this table and not logged that, while a publication may have been absent.
     Unlogged {
         table: Oid,
     },

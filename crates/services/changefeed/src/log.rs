@@ -17,6 +17,8 @@ pub struct Log {
     pub records: u64,
     /// See [`Record::Complete`].
     pub is_complete: bool,
+    /// Whether its commit changes the catalog of any database.
+    pub has_definitions: bool,
     /// All of its records, unless they take too much.
     pub kept: Option<Vec<Record>>,
     /// The rows that it names only by their keys.

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use base::{HashMap, Key, TableId, Timestamp};
 use bytes::Bytes;
-use catalog::{Catalog, Oid, Publication, Table};
+use catalog::{Catalog, Oid, Publication};
 use coordinator::{Transaction, TxnError};
 use types::{SqlError, SqlState};
 
@@ -24,10 +24,16 @@ pub struct Subscription<'a> {
 pub struct Published {
     pub catalog: Rc<Catalog>,
     publications: Option<Vec<Rc<Publication>>>,
-    /// Today's bearers of the names that none has here, unless they are here under others.
-    absent: Vec<Rc<Publication>>,
+    absent: Vec<Absent>,
     /// Those that have been asked for so far.
     relations: HashMap<Oid, Option<Rc<Relation>>>,
+}
+
+/// A name that the consumer has asked for, and that no publication has in this catalog.
+struct Absent {
+    name: String,
+    /// Whether the publication that has it today is here under another.
+    is_renamed: bool,
 }
 
 impl Published {
@@ -47,26 +53,10 @@ impl Published {
             .clone())
     }
 
-    /// The tables that only an absent publication would give, by where their rows are.
+    /// While a publication is absent, every table, by where its rows are.
     pub fn unserved(&self) -> HashMap<TableId, Oid> {
         let tables = (self.absent.first().into_iter()).flat_map(|_| self.catalog.tables());
-        (tables
-            .filter(|it| self.wanting(it).next().is_some())
-            .map(|it| (it.id, it.oid)))
-        .collect()
-    }
-
-    /// The absent publications that would give some changes to this table which no other gives.
-    fn wanting(&self, table: &Rc<Table>) -> impl Iterator<Item = &Rc<Publication>> {
-        self.absent.iter().filter(|absent| {
-            let stands_in = |it: &Rc<Publication>| {
-                let way = self.catalog.published_as(it, table);
-                it.publishes.or(absent.publishes) == it.publishes
-                    && way.is_some_and(|it| it.1.is_none_or(|it| it.filter.is_none()))
-            };
-            self.catalog.published_as(absent, table).is_some()
-                && !self.publications.iter().flatten().any(stands_in)
-        })
+        tables.map(|it| (it.id, it.oid)).collect()
     }
 
     pub fn all_relations(&mut self) -> Result<Relations, SqlError> {
@@ -103,10 +93,12 @@ impl Subscription<'_> {
                 let message = format!("publication \"{name}\" does not exist");
                 return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message).into());
             };
-            match catalog.publication(bearer.oid) {
-                Some(renamed) => found.push(renamed.clone()),
-                None => absent.push(bearer.clone()),
-            }
+            let renamed = catalog.publication(bearer.oid);
+            found.extend(renamed.cloned());
+            absent.push(Absent {
+                name: name.clone(),
+                is_renamed: renamed.is_some(),
+            });
         }
         Ok(Published {
             catalog,
@@ -116,42 +108,42 @@ impl Subscription<'_> {
         })
     }
 
-    /// Ends the feed if `commit` has changed a table while the publication that should give that was absent.
-    pub fn check_served(
+    /// Ends the feed if `commit` has changed this table while a publication that the consumer relies on was
+    /// absent. As in PostgreSQL, it does not matter which tables that had before, or has today.
+    pub async fn check_served(
         &self,
         published: &Published,
         table: Oid,
         commit: Timestamp,
-    ) -> Result<(), SqlError> {
-        let Some(table) = (published.absent.first()).and_then(|_| published.catalog.table(table))
-        else {
+        has_definitions: bool,
+    ) -> Result<(), TxnError> {
+        if published.absent.is_empty() {
+            return Ok(());
+        }
+        // The commit may have dropped it or made it. Otherwise it is another database's.
+        let mut catalog = published.catalog.clone();
+        for moment in [Timestamp(commit.0 - 1), commit] {
+            if has_definitions && catalog.table(table).is_none() {
+                catalog = Box::pin(self.catalog_at(moment)).await?;
+            }
+        }
+        let Some(table) = catalog.table(table).filter(|it| it.is_publishable()) else {
             return Ok(());
         };
-        let catalog = &published.catalog;
         let may_have_given = |name: &str| {
             (catalog.publication_named(name))
                 .is_none_or(|it| catalog.published_as(it, table).is_some())
         };
-        let is_relied_on = |it: &&Rc<Publication>| {
-            self.lease
-                .sightings()
-                .is_relied_on(&it.name, commit, may_have_given)
+        let sightings = self.lease.sightings();
+        let is_relied_on = |it: &&Absent| {
+            sightings.was_found(&it.name, commit)
+                || !it.is_renamed && sightings.inherits(&it.name, commit, may_have_given)
         };
-        published
-            .wanting(table)
-            .find(is_relied_on)
-            .map_or(Ok(()), |it| {
-                let cause = format!(
-                    "publication \"{}\" did not exist when they were made",
-                    it.name
-                );
-                Err(unsendable(
-                    SqlState::UNDEFINED_OBJECT,
-                    &table.name,
-                    commit,
-                    &cause,
-                ))
-            })
+        let Some(Absent { name, .. }) = published.absent.iter().find(is_relied_on) else {
+            return Ok(());
+        };
+        let cause = format!("publication \"{name}\" did not exist when they were made");
+        Err(unsendable(SqlState::UNDEFINED_OBJECT, &table.name, commit, &cause).into())
     }
 
     pub async fn catalog_at(&self, moment: Timestamp) -> Result<Rc<Catalog>, TxnError> {

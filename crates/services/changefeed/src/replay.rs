@@ -259,7 +259,13 @@ impl<'r, 'a> Replay<'r, 'a> {
         for table in tables {
             self.adopt_definitions().await?;
             self.subscription
-                .check_served(self.published, *table, self.commit)?;
+                .check_served(
+                    self.published,
+                    *table,
+                    self.commit,
+                    self.log.has_definitions,
+                )
+                .await?;
         }
         Ok(())
     }

@@ -52,17 +52,20 @@ impl Sightings {
         }
     }
 
-    /// For one table's change. Only the former publications that `may_have_given` that pass their duty on.
-    pub fn is_relied_on(
+    /// Whether a publication had this name at some moment before `commit` that the consumer has read.
+    pub fn was_found(&self, name: &str, commit: Timestamp) -> bool {
+        self.named(name).is_none_or(|it| it.since < commit)
+    }
+
+    /// Whether the name has replaced one that had been found before `commit`, and `may_have_given` its change.
+    pub fn inherits(
         &self,
         name: &str,
         commit: Timestamp,
         may_have_given: impl Fn(&str) -> bool,
     ) -> bool {
         let had_duty = |it: &Sighting| it.since < commit && may_have_given(&it.name);
-        self.named(name).is_none_or(|it| {
-            it.since < commit || it.replaces_others && self.former.iter().any(had_duty)
-        })
+        self.named(name).is_some_and(|it| it.replaces_others) && self.former.iter().any(had_duty)
     }
 
     fn named(&self, name: &str) -> Option<&Sighting> {

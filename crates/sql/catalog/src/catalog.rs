@@ -37,6 +37,8 @@ pub struct Catalog {
     weight_bytes: usize,
     /// Whether it has a slot that gives every table's changes, and goes by no publication.
     pub is_decoded_whole: bool,
+    /// Whether a publication's name has ever gone out of use in it. A slot may still go by that name.
+    pub has_lost_publication: bool,
     pub interpreter: crate::Interpreter,
     pub speller: crate::Speller,
     pub rival_finder: crate::RivalFinder,
@@ -135,6 +137,7 @@ impl Catalog {
             weights: OrdMap::new(),
             weight_bytes: 0,
             is_decoded_whole: false,
+            has_lost_publication: false,
             interpreter: Default::default(),
             speller: |_, _| None,
             rival_finder: |_, _| BTreeSet::new(),

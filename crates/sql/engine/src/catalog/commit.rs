@@ -47,6 +47,7 @@ impl Catalogs {
         draft.check_indexes(&latest)?;
         if txn.keeps_change_log() {
             draft.check_logging(&latest)?;
+            draft.note_lost_publication(&latest, txn).await?;
             draft.close_change_log(txn).await?;
         }
         // Many transactions may each have been within one share.
@@ -75,6 +76,12 @@ impl Catalogs {
             }
             draft.check(&committed, Occasion::Commit(id))
         };
+        if draft.hidden_writes().next().is_some()
+            && txn.keeps_change_log()
+            && txn.has_changed_rows()
+        {
+            Box::pin(draft.log_hidden_writes(&mut txn)).await?;
+        }
         if txn.has_changed_catalog() || (txn.has_only_locked() && draft.premises.has_written_any())
         {
             // Boxed, so that a plain commit stays a small future.

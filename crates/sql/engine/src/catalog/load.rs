@@ -69,6 +69,9 @@ impl Loaded {
             if entry == Entry::decoded_whole(database) {
                 catalog.is_decoded_whole = row.is_some();
                 continue;
+            } else if entry == Entry::lost_publication(database) {
+                catalog.has_lost_publication = row.is_some();
+                continue;
             } else if entry.table == TableId::GATES {
                 catalog.set_gate(entry.oid, row.map_or(Ok(None), |row| stored::decode(&row))?);
                 continue;

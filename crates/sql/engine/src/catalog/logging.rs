@@ -7,6 +7,10 @@
 //!
 //! So does one whose log has only some of its writes to a table. The exception is a transaction that
 //! changes definitions: it may leave out each write that those kept from being published.
+//!
+//! A feed must end at any write that was made while its publication was absent. So once a database
+//! [has lost one](Catalog::has_lost_publication), a transaction whose versions might hide an unlogged
+//! write names its table in a [`Record::Unlogged`].
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -30,6 +34,8 @@ use crate::Failure;
 pub struct Logging {
     logged: BTreeSet<Oid>,
     unlogged: UnloggedWrites,
+    /// The unlogged writes since its last definition, if a publication may have been absent at them.
+    unannounced: UnloggedWrites,
     /// `None` until it makes a definition that bears on what is published.
     stages: Option<Rc<Vector<Stage>>>,
     /// If not, its log has none of them.
@@ -48,8 +54,6 @@ pub struct Logging {
 struct Stage {
     defined: OrdMap<Oid, Option<Object>>,
     unlogged: OrdSet<Oid>,
-    /// Those of them that it did not just rewrite.
-    written: OrdSet<Oid>,
 }
 
 impl Logging {
@@ -111,10 +115,11 @@ impl Draft {
         Rc::make_mut(self.logging.rewrites.get_or_insert_default()).insert(table, rewrites);
     }
 
-    pub fn note_unlogged(&mut self, table: Oid, changes: KeyChanges) {
+    /// For a write that was planned under `catalog`.
+    pub fn note_unlogged(&mut self, table: Oid, changes: KeyChanges, catalog: &Catalog) {
         self.logging.note_unlogged(table, changes);
-        if let Some(stage) = self.logging.last_stage() {
-            stage.written.insert(table);
+        if catalog.has_lost_publication || self.logging.has_definitions {
+            self.logging.unannounced.note(table, changes);
         }
     }
 
@@ -122,23 +127,41 @@ impl Draft {
         self.logging.note_unlogged(table, KeyChanges::default());
     }
 
-    /// The tables that it has written and not logged, since it last redefined what is published.
-    fn unlogged_of_late(&self) -> Vec<Oid> {
-        let stages = self
-            .logging
-            .stages
-            .as_ref()
-            .filter(|_| self.logging.has_definitions);
-        (stages.and_then(|it| it.back()))
-            .map_or(Vec::new(), |it| it.written.iter().copied().collect())
+    /// The records that must come before its next definition.
+    pub fn take_unannounced(&mut self) -> Vec<Record> {
+        let writes = std::mem::take(&mut self.logging.unannounced);
+        (writes.iter().map(|(table, _)| Record::Unlogged { table })).collect()
     }
 
-    pub fn take_unlogged_of_late(&mut self) -> Vec<Oid> {
-        let tables = self.unlogged_of_late();
-        if let Some(stage) = self.logging.last_stage() {
-            stage.written.clear();
+    /// The tables whose unannounced writes may leave no version that a feed takes for a write.
+    pub(super) fn hidden_writes(&self) -> impl Iterator<Item = Oid> {
+        (self.logging.unannounced.iter())
+            .filter(|(_, it)| it.takes && it.frees || self.has_defined())
+            .map(|it| it.0)
+    }
+
+    pub(super) async fn log_hidden_writes(&self, txn: &mut Transaction) -> Result<(), Failure> {
+        for table in self.hidden_writes() {
+            txn.log_change(&Record::Unlogged { table }.encode()).await?;
         }
-        tables
+        Ok(())
+    }
+
+    /// Sets [`Catalog::has_lost_publication`] if its commit takes a name out of use.
+    pub(super) async fn note_lost_publication(
+        &self,
+        committed: &Rc<Catalog>,
+        txn: &mut Transaction,
+    ) -> Result<(), Failure> {
+        let mut changed = committed
+            .publications()
+            .filter(|it| self.has_changed(it.oid));
+        if committed.has_lost_publication
+            || changed.all(|it| self.over(committed).publication_named(&it.name).is_some())
+        {
+            return Ok(());
+        }
+        set_flag(Entry::lost_publication(committed.database()), true, txn).await
     }
 
     /// For a statement that logs anything under this catalog.
@@ -247,9 +270,6 @@ impl Draft {
 
     /// Tells feeds to draw no conclusions from the versions and definitions that it leaves.
     pub(super) async fn close_change_log(&self, txn: &mut Transaction) -> Result<(), Failure> {
-        for table in self.unlogged_of_late() {
-            txn.log_change(&Record::Unlogged { table }.encode()).await?;
-        }
         if self.logging.has_definitions {
             txn.log_change(&Record::Complete.encode()).await?;
         }
@@ -280,7 +300,10 @@ pub async fn set_decoded_whole(
     is_on: bool,
     txn: &mut Transaction,
 ) -> Result<(), Failure> {
-    let entry = Entry::decoded_whole(database);
+    set_flag(Entry::decoded_whole(database), is_on, txn).await
+}
+
+async fn set_flag(entry: Entry, is_on: bool, txn: &mut Transaction) -> Result<(), Failure> {
     let row = is_on.then(|| entry.row(&true)).transpose()?;
     txn.changes_catalog();
     txn.write(vec![(entry.key(), Change::Put(row))]).await?;

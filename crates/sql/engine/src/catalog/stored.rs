@@ -71,6 +71,11 @@ impl Entry {
         Self::gate(database, Oid(1))
     }
 
+    /// Likewise for [`Catalog::has_lost_publication`].
+    pub fn lost_publication(database: Oid) -> Self {
+        Self::gate(database, Oid(2))
+    }
+
     pub fn key(self) -> Key {
         key::encode(self.table, &[integer(self.database), integer(self.oid)])
     }

@@ -81,6 +81,7 @@ impl Context<'_> {
                     takes: false,
                     frees,
                 },
+                &self.run.catalog,
             );
             return Vec::new();
         }
@@ -169,7 +170,7 @@ impl Context<'_> {
     }
 
     fn note_unlogged(&self, table: Oid, changes: KeyChanges) {
-        (self.session_state.draft.borrow_mut()).note_unlogged(table, changes);
+        (self.session_state.draft.borrow_mut()).note_unlogged(table, changes, &self.run.catalog);
     }
 }
 
@@ -178,7 +179,7 @@ impl SessionState {
     fn logs(&self, table: &Rc<Table>, catalog: &Rc<Catalog>, txn: &Transaction) -> bool {
         let is_logged = txn.keeps_change_log() && catalog.logs_changes_to(table);
         if !is_logged {
-            (self.draft.borrow_mut()).note_unlogged(table.oid, KeyChanges::default());
+            (self.draft.borrow_mut()).note_unlogged(table.oid, KeyChanges::default(), catalog);
         }
         is_logged
     }
@@ -192,9 +193,9 @@ impl SessionState {
         let (before, after) = (&settled.before, &settled.alteration.catalog);
         if txn.keeps_change_log() {
             let is_wanted = before.may_log_changes() || after.may_log_changes();
-            let unlogged = self.draft.borrow_mut().take_unlogged_of_late();
-            for table in unlogged {
-                txn.log_change(&Record::Unlogged { table }.encode()).await?;
+            let unlogged = self.draft.borrow_mut().take_unannounced();
+            for record in unlogged {
+                txn.log_change(&record.encode()).await?;
             }
             let due = (self.draft.borrow_mut()).definitions_to_log(settled, is_wanted);
             for oid in due {

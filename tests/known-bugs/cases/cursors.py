@@ -62,3 +62,23 @@ def a_cursor_over_a_write_writes_nothing_unless_it_is_fetched_from(db):
         "TABLE t",
     )
     expect(rows == [(0,)], "the write has run")
+
+
+@case("lost")
+def a_cursor_over_a_write_writes_once_whichever_statement_loses_a_race(db):
+    """The loser is the cursor's own statement, or else the one whose function has started the cursor."""
+    session, other = db.session(), db.session()
+    session(STEP, "CREATE TABLE t (id int PRIMARY KEY, owner int UNIQUE, n int); INSERT INTO t VALUES (1, 1, 0), (2, 2, 0)")
+    credit = "UPDATE t SET n = n + due FROM step('c') due WHERE owner = 2"
+    for held, fetch, right in (1, "FETCH c", [(-4,), (0,)]), (1, credit, [(-4,), (5,)]), (2, credit, [(-5,), (6,)]):
+        session(
+            "UPDATE t SET n = 0",
+            "BEGIN ISOLATION LEVEL READ COMMITTED",
+            "DO $$ DECLARE c refcursor := 'c'; BEGIN OPEN c FOR UPDATE t SET n = n - 5 WHERE owner = 1 RETURNING 5; END $$",
+        )
+        other("BEGIN", f"SELECT FROM t WHERE id = {held} FOR UPDATE NOWAIT", f"UPDATE t SET n = n + 1 WHERE id = {held}")
+        fetched = waiting(session, fetch)
+        other("COMMIT")
+        fetched.result()
+        left = session("COMMIT", "SELECT n FROM t ORDER BY id")
+        expect(left == right, f"{fetch} left {left}")

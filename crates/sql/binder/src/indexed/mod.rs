@@ -23,7 +23,7 @@ use catalog::{Catalog, Column, Extent, Index, Object, Oid, Privileges, Routine, 
 use types::{SqlError, SqlState};
 
 use crate::Bound;
-pub(crate) use session::unsuited_indexes;
+pub use session::unsuited_indexes;
 use walk::{Start, Visit, Walk};
 
 /// All that the routines of one index could find in one catalog.

@@ -14,7 +14,7 @@ use crate::scope::{Scope, Typed};
 use crate::{Bound, Derivation, ResultColumn};
 
 /// What a statement can name because it stands in a routine.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Environment {
     /// The innermost first.
     pub names: Vec<VariableName>,
@@ -31,6 +31,7 @@ pub struct Environment {
     pub own_collations: BTreeMap<Slot, Collation>,
 }
 
+#[derive(Clone)]
 pub struct VariableName {
     pub label: Option<String>,
     pub name: String,

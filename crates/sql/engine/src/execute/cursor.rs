@@ -14,6 +14,7 @@ use planner::{Node, Plan};
 use types::row;
 
 use super::memory::Share;
+use super::routine::Unstarted;
 use super::spill::Sorter;
 use super::stream::Finished;
 use super::{Context, Executor, Row, Run, Stream};
@@ -58,13 +59,38 @@ pub enum Unfetched {
     Held(Held),
     /// Those of a cursor that a routine has opened, which ends with its transaction.
     Lent(Held),
+    /// Likewise, once its statement has been run.
+    Unstarted(Rc<Unstarted>),
 }
 
 impl Unfetched {
+    /// Sends `sink` the next `wanted` rows, or as many as there are, and counts them.
+    pub async fn fetch(
+        &mut self,
+        executor: &Executor,
+        wanted: u64,
+        (session_state, txn): (&SessionState, Option<&mut Transaction>),
+        sink: &mut impl RowSink,
+    ) -> Result<u64, Failure> {
+        let txn = || txn.expect("only held rows outlast their transaction");
+        match self {
+            Self::Held(held) | Self::Lent(held) => held.fetch(wanted, sink).await,
+            Self::Streaming(reading) => {
+                (executor.fetch(reading, wanted, (session_state, txn()), sink)).await
+            }
+            Self::Unstarted(statement) => {
+                let mut held = (statement.run_for_client(executor, session_state, txn())).await?;
+                let count = held.fetch(wanted, sink).await;
+                *self = Self::Lent(held);
+                count
+            }
+        }
+    }
+
     pub(super) fn bookmark(&mut self) -> Option<Bookmark> {
         match self {
             Self::Streaming(reading) => reading.bookmark(),
-            Self::Held(_) | Self::Lent(_) => None,
+            Self::Held(_) | Self::Lent(_) | Self::Unstarted(_) => None,
         }
     }
 
@@ -73,6 +99,7 @@ impl Unfetched {
         match (self, bookmark) {
             (Self::Streaming(reading), Some(bookmark)) => reading.go_back_to(bookmark),
             (Self::Streaming(reading), None) => reading.put_back(rows),
+            (Self::Unstarted(_), _) => unreachable!("a fetch has started it"),
             (Self::Held(held) | Self::Lent(held), _) => {
                 rows.into_iter()
                     .rev()

@@ -298,6 +298,7 @@ impl Session {
         let ((columns, rows), opened_after) = self.session_state.calls.hand_over(name)?;
         let (plan_context, rows) = match rows {
             Remainder::Read(held) => (None, Unfetched::Lent(held)),
+            Remainder::Unstarted(it) => (None, Unfetched::Unstarted(it)),
             Remainder::Unread(it) => (Some(it.plan_context().clone()), Unfetched::Streaming(it)),
         };
         let draft = self.session_state.draft.borrow();
@@ -377,7 +378,7 @@ impl Session {
     /// The same, but the rows go nowhere.
     pub async fn skip(&mut self, cursor: &Cursor, motion: Motion) -> Result<u64, Failure> {
         match motion {
-            Motion::Forward(0) => Ok(cursor.is_on_a_row.get().into()),
+            Motion::Forward(0) if cursor.is_on_a_row.get() => Ok(1),
             _ => self.fetch(cursor, motion, &mut Nowhere).await,
         }
     }
@@ -388,16 +389,11 @@ impl Session {
         wanted: u64,
         sink: &mut impl RowSink,
     ) -> Result<u64, Failure> {
-        match rows {
-            Unfetched::Held(held) | Unfetched::Lent(held) => held.fetch(wanted, sink).await,
-            Unfetched::Streaming(reading) => {
-                let txn = (self.transaction.as_mut()).expect("a stream ends with its transaction");
-                (self
-                    .engine
-                    .executor()
-                    .fetch(reading, wanted, (&self.session_state, txn), sink))
-                .await
-            }
+        if let Unfetched::Unstarted(_) = rows {
+            self.session_state.stores_in_use = self.cursors.stores();
+            self.describe_statement();
         }
+        let within = (&self.session_state, self.transaction.as_mut());
+        (rows.fetch(self.engine.executor(), wanted, within, sink)).await
     }
 }

@@ -46,7 +46,7 @@ impl Context<'_> {
 impl Nest<'_> {
     /// Fails unless a speculative transaction can run `plan`, with its rows put to this use.
     pub(super) fn check_blind(&self, plan: &Plan, needed: Needed) -> Result<(), Failure> {
-        if needed == Needed::AtFetch && self.txn.is_speculative() {
+        if matches!(needed, Needed::AtFetch | Needed::AfterStart) && self.txn.is_speculative() {
             return Err(Failure::needs_snapshot());
         }
         let only_locks = needed == Needed::Never && plan.lone_lock().is_some();
@@ -92,6 +92,8 @@ pub(super) enum Needed {
     AtFetch,
     /// Likewise if its caller could tell, and otherwise now.
     OnDemand(Demand),
+    /// Once its cursor [starts](super::Unstarted). For now it is only admitted.
+    AfterStart,
     Never,
 }
 

@@ -25,6 +25,7 @@ mod procedure;
 mod restart;
 mod rows;
 mod sql;
+mod unstarted;
 
 use std::rc::Rc;
 
@@ -41,6 +42,7 @@ pub use self::client_cursors::{ClientCursor, Loan, LogPlace};
 use self::nested::Outcome;
 pub use self::open_cursor::Remainder;
 pub use self::rows::Rows;
+pub use self::unstarted::Unstarted;
 use super::trigger::Firing;
 use super::{Context, Executor, Row, Run};
 use crate::effects::Effect;

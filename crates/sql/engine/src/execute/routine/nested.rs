@@ -55,8 +55,13 @@ impl Outcome {
             is_beside_a_migration: false,
             field_modifiers: None,
         };
+        Self::described_by(&description.into())
+    }
+
+    /// That of a statement which has yet to give any rows.
+    pub fn described_by(description: &Rc<Description>) -> Self {
         Self {
-            description: description.into(),
+            description: description.clone(),
             rows: Rows::default(),
             tag: CommandTag::Plain(""),
             unread: None,
@@ -216,7 +221,7 @@ impl<'a> Nest<'a> {
         }
         // Most of a routine's expressions need nothing but its variables.
         if let Some(outputs) = pure_outputs(&planned)
-            && source.needed != Needed::AtFetch
+            && !matches!(source.needed, Needed::AtFetch | Needed::AfterStart)
         {
             let mut row = Row::new();
             let parameters = parameters(&planned, source)?;
@@ -290,6 +295,9 @@ impl<'a> Nest<'a> {
         };
         self.check_blind(&planned.plan, source.needed)?;
         let (planned, permitted) = self.begin(planned, source).await?;
+        if source.needed == Needed::AfterStart {
+            return Ok(Outcome::described_by(&planned.plan.description));
+        }
         if let Some(Statement::Definition(it)) = source.statement
             && let Some(outcome) = Box::pin(self.create_table_as(it, source)).await?
         {

@@ -8,12 +8,14 @@ use std::rc::{Rc, Weak};
 use types::{SqlError, SqlState};
 
 use super::nested::Outcome;
-use super::{Nest, Rows};
+use super::{Nest, Rows, Unstarted};
 use crate::execute::{Bookmark, Held, Reading, SavepointNumber};
 use crate::{Failure, ResultColumn};
 
 pub(super) struct Cursor {
     pub outcome: Outcome,
+    /// Its statement, if that is to run at its first fetch.
+    unstarted: Option<Rc<Unstarted>>,
     /// The row that it is on, counted from 1. It may be just before the first, or just after the last.
     pub position: usize,
     pub opened_after: SavepointNumber,
@@ -37,25 +39,36 @@ pub(super) struct Place {
     position: usize,
     lasting_reads: u64,
     first_read: Rc<FirstRead>,
+    unstarted: Option<Rc<Unstarted>>,
 }
 
 /// What a client is given of a [`Cursor`]: the rows that it has yet to come to.
 pub enum Remainder {
     Read(Held),
     Unread(Box<Reading>),
+    Unstarted(Rc<Unstarted>),
 }
 
 impl Cursor {
-    pub fn new(outcome: Outcome, opened_after: SavepointNumber) -> Self {
+    pub fn new(outcome: Outcome) -> Self {
         Self {
             outcome,
+            unstarted: None,
             position: 0,
-            opened_after,
+            opened_after: SavepointNumber::default(),
             is_taken: false,
             lasting_reads: 0,
             next_read: Weak::new(),
             ended: None,
             has_bookmarks: false,
+        }
+    }
+
+    pub fn unstarted(statement: Rc<Unstarted>) -> Self {
+        let outcome = Outcome::described_by(&statement.description);
+        Self {
+            unstarted: Some(statement),
+            ..Self::new(outcome)
         }
     }
 
@@ -66,6 +79,7 @@ impl Cursor {
             position: self.position,
             lasting_reads: self.lasting_reads,
             first_read,
+            unstarted: self.unstarted.clone(),
         }
     }
 
@@ -76,6 +90,10 @@ impl Cursor {
     /// Rows whose making had no effects are kept, and given again.
     pub fn go_back_to(&mut self, place: &Place) {
         (self.position, self.next_read) = (place.position, Rc::downgrade(&place.first_read));
+        if let Some(statement) = &place.unstarted {
+            (self.unstarted, self.is_taken) = (Some(statement.clone()), false);
+            self.outcome.rows = Rows::default();
+        }
         if let Some((count, bookmark)) = place.first_read.take() {
             let reading = self.outcome.unread.take().or(self.ended.take());
             let reading = self
@@ -127,6 +145,9 @@ impl Cursor {
 
     pub fn into_remainder(self) -> Option<(Vec<ResultColumn>, Remainder)> {
         let columns = self.outcome.columns().filter(|_| !self.is_taken)?.to_vec();
+        if let Some(statement) = self.unstarted {
+            return Some((columns, Remainder::Unstarted(statement)));
+        }
         let (rows, share) = self.outcome.rows.after(self.position);
         let Some(mut reading) = self.outcome.unread else {
             return Some((columns, Remainder::Read(Held::new(rows, share))));
@@ -144,6 +165,14 @@ impl Nest<'_> {
         needed: impl FnOnce(i64) -> i64,
     ) -> Result<(), Failure> {
         let cursor = self.session_state.calls.cursor(name)?;
+        if cursor.borrow().unstarted.is_some() {
+            self.catch_up().await?;
+            let statement = cursor.borrow_mut().unstarted.take().expect("none has run");
+            cursor.borrow_mut().is_taken = true;
+            let rows = (statement.run(self.executor, self.session_state, self.txn)).await?;
+            let cursor = &mut *cursor.borrow_mut();
+            (cursor.outcome.rows, cursor.is_taken) = (rows, false);
+        }
         let needed = needed(cursor.borrow().position as i64);
         let missing @ 1.. = cursor.borrow().lacks(name, needed)? else {
             return Ok(());

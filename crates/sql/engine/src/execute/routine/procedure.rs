@@ -39,7 +39,11 @@ pub(super) fn level_set_by(statement: &Statement) -> Option<IsolationLevel> {
 }
 
 impl Executor {
-    fn nest<'a>(&'a self, session_state: &'a SessionState, txn: &'a mut Transaction) -> Nest<'a> {
+    pub(super) fn nest<'a>(
+        &'a self,
+        session_state: &'a SessionState,
+        txn: &'a mut Transaction,
+    ) -> Nest<'a> {
         Nest {
             executor: self,
             session_state,

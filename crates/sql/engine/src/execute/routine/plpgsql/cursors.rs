@@ -2,13 +2,14 @@
 
 use std::rc::Rc;
 
-use parser::ast::Motion;
 use parser::ast::plpgsql::{Command, Direction, Opening, Slot, Sql, Target};
+use parser::ast::{Motion, Statement};
 use types::{SqlError, SqlState, Type};
 
 use super::{Interpreter, null_not_allowed};
 use crate::effects::Effect;
 use crate::execute::Unfetched;
+use crate::execute::routine::Unstarted;
 use crate::execute::routine::blind::Needed;
 use crate::execute::routine::client_cursors::{ClientCursor, Reversal};
 use crate::execute::routine::nested::Outcome;
@@ -29,9 +30,15 @@ impl Interpreter<'_, '_> {
         &mut self,
         cursor: Slot,
         arguments: &[Sql],
-        needed: Needed,
     ) -> Result<Outcome, Failure> {
-        let (parameters, query) = self.program.variables[cursor]
+        self.give_arguments(cursor, arguments).await?;
+        let bound = self.program.variables[cursor].cursor.as_ref();
+        self.run_sql(&bound.expect("it is bound").1, usize::MAX)
+            .await
+    }
+
+    async fn give_arguments(&mut self, cursor: Slot, arguments: &[Sql]) -> Result<(), Failure> {
+        let (parameters, _) = self.program.variables[cursor]
             .cursor
             .as_ref()
             .expect("it is bound");
@@ -40,7 +47,38 @@ impl Interpreter<'_, '_> {
             self.declare(*slot).await?;
             self.store(*slot, value).await?;
         }
-        self.run_sql_for(query, usize::MAX, needed).await
+        Ok(())
+    }
+
+    /// A confined routine is refused such a statement at once.
+    fn starts_at_fetch(&self, statement: &Statement) -> bool {
+        Unstarted::suits(statement) && !self.nest.session_state.calls.are_confined()
+    }
+
+    async fn open_static(&mut self, sql: &Sql) -> Result<Cursor, Failure> {
+        if !self.starts_at_fetch(&sql.statement) {
+            return (self.run_sql_for(sql, usize::MAX, Needed::AtFetch).await).map(Cursor::new);
+        }
+        let (compiled, environment) = (self.compile(&sql.text)?, self.environment_of(sql));
+        let leaving = (self.nest).leave_unstarted(compiled, environment, self.variables.clone());
+        Box::pin(leaving).await.map(Cursor::unstarted)
+    }
+
+    async fn open_dynamic(&mut self, text: &Sql, arguments: &[Sql]) -> Result<Cursor, Failure> {
+        let dynamic = self.prepare_dynamic(text, arguments).await?;
+        match dynamic.statements() {
+            [only] if self.starts_at_fetch(only) => {
+                let environment = dynamic.environment(self.nest.firing);
+                let (compiled, variables) = (dynamic.compiled, dynamic.variables);
+                let leaving = self.nest.leave_unstarted(compiled, environment, variables);
+                leaving.await.map(Cursor::unstarted)
+            }
+            [_, _, ..] if !self.nest.session_state.calls.are_confined() => {
+                let message = "cannot open multi-query plan as cursor";
+                Err(SqlError::new(SqlState::INVALID_CURSOR_DEFINITION, message).into())
+            }
+            _ => (self.run_dynamic(&dynamic, Needed::AtFetch).await).map(Cursor::new),
+        }
     }
 
     fn cursor_name(&self, cursor: Slot) -> Result<&str, Failure> {
@@ -55,19 +93,18 @@ impl Interpreter<'_, '_> {
 
     pub(super) async fn open(&mut self, cursor: Slot, opening: &Opening) -> Result<(), Failure> {
         let session_state = self.nest.session_state;
-        let outcome = match opening {
+        let mut opened = match opening {
             Opening::Bound(arguments) => {
-                self.read_bound_cursor(cursor, arguments, Needed::AtFetch)
-                    .await?
+                self.give_arguments(cursor, arguments).await?;
+                let bound = self.program.variables[cursor].cursor.as_ref();
+                self.open_static(&bound.expect("it is bound").1).await?
             }
-            Opening::For(Command::Static(query)) => {
-                self.run_sql_for(query, usize::MAX, Needed::AtFetch).await?
-            }
+            Opening::For(Command::Static(query)) => self.open_static(query).await?,
             Opening::For(Command::Dynamic(text, arguments)) => {
-                Box::pin(self.execute(text, arguments, Needed::AtFetch)).await?
+                Box::pin(self.open_dynamic(text, arguments)).await?
             }
         };
-        columns_of(&outcome)?;
+        columns_of(&opened.outcome)?;
         if self.variables[cursor].value.is_null() {
             self.store(
                 cursor,
@@ -75,11 +112,10 @@ impl Interpreter<'_, '_> {
             )
             .await?;
         }
-        let opened_after = session_state.watches.borrow().last_savepoint;
-        Ok(session_state.calls.open_cursor(
-            self.cursor_name(cursor)?,
-            Cursor::new(outcome, opened_after),
-        )?)
+        opened.opened_after = session_state.watches.borrow().last_savepoint;
+        Ok(session_state
+            .calls
+            .open_cursor(self.cursor_name(cursor)?, opened)?)
     }
 
     async fn distance(&mut self, count: Option<&Sql>) -> Result<i64, Failure> {
@@ -177,20 +213,14 @@ impl Interpreter<'_, '_> {
             .needs_bookmark(&cursor)
             .then(|| loan.rows.bookmark())
             .flatten();
-        let (fetched, is_lasting) = match &mut loan.rows {
-            Unfetched::Held(held) | Unfetched::Lent(held) => {
-                (held.fetch(wanted, &mut sink).await, false)
-            }
-            Unfetched::Streaming(reading) => {
-                let within = (session_state, &mut *self.nest.txn);
-                let fetched = self
-                    .nest
-                    .executor
-                    .fetch(reading, wanted, within, &mut sink)
-                    .await;
-                (fetched, reading.has_made_a_lasting_read())
-            }
-        };
+        let starts = matches!(loan.rows, Unfetched::Unstarted(_));
+        let within = (session_state, Some(&mut *self.nest.txn));
+        let fetched = (loan
+            .rows
+            .fetch(self.nest.executor, wanted, within, &mut sink))
+        .await;
+        let is_lasting = starts
+            || matches!(&loan.rows, Unfetched::Streaming(it) if it.has_made_a_lasting_read());
         if fetched.is_err() || is_lasting {
             cursors.note(cursor.clone(), Reversal::Impossible);
         }

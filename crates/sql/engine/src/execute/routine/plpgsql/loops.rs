@@ -8,7 +8,6 @@ use types::{Array, SqlError, SqlState, Type, Value};
 
 use super::{Flow, Interpreter, null_not_allowed};
 use crate::Failure;
-use crate::execute::routine::blind::Needed;
 use crate::execute::routine::convert::{Typed, mismatch};
 use crate::execute::routine::nested::Outcome;
 
@@ -38,9 +37,7 @@ impl<'i> Interpreter<'i, '_> {
                 cursor,
                 arguments,
             } => {
-                let outcome = self
-                    .read_bound_cursor(*cursor, arguments, Needed::Now)
-                    .await?;
+                let outcome = self.read_bound_cursor(*cursor, arguments).await?;
                 self.give(*row, Value::Null, Type::Record);
                 self.over_rows(
                     it,

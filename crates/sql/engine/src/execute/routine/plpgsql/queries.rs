@@ -51,29 +51,64 @@ pub(super) fn only_value(outcome: Outcome) -> Result<Typed, Failure> {
 }
 
 /// The first `count` of `variables` may be called by their numbers.
-fn binder_of(
+fn environment_of(
     sql: &Sql,
     (program, variables, count): (&Program, &[Variable], usize),
     firing: Option<&Firing>,
     (collation, own_collations): (Option<Collation>, &BTreeMap<Slot, Collation>),
+) -> Environment {
+    let visible = Name::chain(&program.names, sql.scope).map(|it| VariableName {
+        label: it.label.clone(),
+        name: it.name.clone(),
+        slot: it.slot,
+    });
+    Environment {
+        names: visible.collect(),
+        numbered: count,
+        precedence: program.precedence,
+        collation,
+        own_collations: own_collations.clone(),
+        ..in_trigger(firing, variables)
+    }
+}
+
+fn in_trigger(firing: Option<&Firing>, variables: &[Variable]) -> Environment {
+    Environment {
+        transition_tables: firing
+            .map(|it| (it.table.oid, it.definition().transition_tables.clone())),
+        ..numbered(variables)
+    }
+}
+
+fn binder_of(
+    sql: &Sql,
+    scope: (&Program, &[Variable], usize),
+    firing: Option<&Firing>,
+    collations: (Option<Collation>, &BTreeMap<Slot, Collation>),
 ) -> impl Fn(Option<&Statement>, &Namespace) -> Result<binder::BoundStatement, SqlError> {
     move |other: Option<&Statement>, names: &Namespace| {
-        let visible = Name::chain(&program.names, sql.scope).map(|it| VariableName {
-            label: it.label.clone(),
-            name: it.name.clone(),
-            slot: it.slot,
-        });
-        let environment = Environment {
-            names: visible.collect(),
-            numbered: count,
-            precedence: program.precedence,
-            collation,
-            own_collations: own_collations.clone(),
-            transition_tables: firing
-                .map(|it| (it.table.oid, it.definition().transition_tables.clone())),
-            ..numbered(variables)
-        };
+        let environment = environment_of(sql, scope, firing, collations);
         binder::bind_in(other.unwrap_or(&sql.statement), names, environment)
+    }
+}
+
+/// What an EXECUTE has been given.
+pub(super) struct Dynamic {
+    text: String,
+    pub compiled: Compiled,
+    pub variables: Vec<Variable>,
+}
+
+impl Dynamic {
+    pub fn statements(&self) -> &[Statement] {
+        let Code::Sql(statements) = &self.compiled.code else {
+            unreachable!("it was parsed as that")
+        };
+        statements
+    }
+
+    pub fn environment(&self, firing: Option<&Firing>) -> Environment {
+        in_trigger(firing, &self.variables)
     }
 }
 
@@ -170,46 +205,58 @@ impl Interpreter<'_, '_> {
         match command {
             Command::Static(sql) => self.run_sql(sql, wanted).await,
             Command::Dynamic(text, arguments) => {
-                Box::pin(self.execute(text, arguments, Needed::Now)).await
+                let dynamic = Box::pin(self.prepare_dynamic(text, arguments)).await?;
+                Box::pin(self.run_dynamic(&dynamic, Needed::Now)).await
             }
         }
     }
 
-    /// Runs each statement of the text to its end, and returns the outcome of the last.
-    pub(super) async fn execute(
+    pub(super) fn environment_of(&self, sql: &Sql) -> Environment {
+        let scope = (self.program, &self.variables[..], self.found);
+        let collations = (self.nest.collation, &self.own_collations);
+        environment_of(sql, scope, self.nest.firing, collations)
+    }
+
+    pub(super) fn compile(&self, text: &str) -> Result<Compiled, SqlError> {
+        Compiled::new(text, &self.nest.executor.memory, |it| {
+            parser::parse_stored(it).map(Code::Sql)
+        })
+    }
+
+    pub(super) async fn prepare_dynamic(
         &mut self,
         text: &Sql,
         arguments: &[Sql],
-        needed: Needed,
-    ) -> Result<Outcome, Failure> {
+    ) -> Result<Dynamic, Failure> {
         let text = self
             .show(text)
             .await?
             .ok_or_else(|| null_not_allowed("query string argument of EXECUTE is null"))?;
-        let (mut variables, mut last) = (Vec::new(), Outcome::nothing());
+        let mut variables = Vec::new();
         for argument in arguments {
             let (value, ty) = self.evaluate(argument).await?;
             variables.push(Variable::new(value, ty));
         }
-        let compiled = Compiled::new(&text, &self.nest.executor.memory, |it| {
-            parser::parse_stored(it).map(Code::Sql)
-        })?;
-        let Code::Sql(statements) = &compiled.code else {
-            unreachable!("it was parsed as that")
-        };
-        let transition_tables = self
-            .nest
-            .firing
-            .map(|it| (it.table.oid, it.definition().transition_tables.clone()));
-        for (statement, site) in statements.iter().zip(&compiled.sites) {
+        Ok(Dynamic {
+            compiled: self.compile(&text)?,
+            text,
+            variables,
+        })
+    }
+
+    /// Runs each statement of the text to its end, and returns the outcome of the last.
+    pub(super) async fn run_dynamic(
+        &mut self,
+        dynamic: &Dynamic,
+        needed: Needed,
+    ) -> Result<Outcome, Failure> {
+        let (text, firing, mut last) = (&dynamic.text, self.nest.firing, Outcome::nothing());
+        for (statement, site) in dynamic.statements().iter().zip(&dynamic.compiled.sites) {
             let bind = |other: Option<&Statement>, names: &Namespace| {
                 binder::bind_in(
                     other.unwrap_or(statement),
                     names,
-                    Environment {
-                        transition_tables: transition_tables.clone(),
-                        ..numbered(&variables)
-                    },
+                    dynamic.environment(firing),
                 )
             };
             let may_commit = std::mem::take(&mut self.nest.may_commit);
@@ -218,7 +265,7 @@ impl Interpreter<'_, '_> {
                 .run_or_call(Source {
                     statement: Some(statement),
                     site,
-                    variables: &variables,
+                    variables: &dynamic.variables,
                     bind: &bind,
                     wanted: usize::MAX,
                     needed,

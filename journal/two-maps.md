@@ -31,4 +31,4 @@ Oracles that go on from old disks give the same versions to other changes, and t
 
 - A node that joined in the lost history is refused until a first run of `recover` has merged the maps. If no older node has the lost map, nothing offers it.
 - If the oracles have given such a node's id or name to a new data node, `recover` refuses, and changes nothing. So it does if a child's id was given twice after all, which takes an operator's split while a shard has most of its nodes and no leader.
-- Where both histories have the same slots, the file of discarded commits has only the changes of the oracles' side. The other copies are never opened.
+- Where both histories have the same slots, the lost one's copies are [set aside](bugs/recover-erases-a-lost-historys-commits.md). Their changes are in the file of discarded commits, and never in the database.

@@ -17,7 +17,7 @@ const MAX_HEADER_BYTES: u64 = 4096;
 
 pub struct DiscardFile {
     path: PathBuf,
-    /// Made only once there is a moment to go back to.
+    /// Made only once there is something to list.
     draft: Option<Draft>,
     is_finished: bool,
 }
@@ -60,7 +60,7 @@ impl Drop for Draft {
 }
 
 impl Archive for DiscardFile {
-    fn begin(&mut self, cut: Timestamp, whole_through: Timestamp) -> io::Result<()> {
+    fn begin(&mut self, cut: Option<Timestamp>, whole_through: Timestamp) -> io::Result<()> {
         self.draft = None;
         if std::mem::take(&mut self.is_finished) {
             fs::remove_file(&self.path)?;
@@ -113,15 +113,16 @@ fn folder_of(file: &Path) -> &Path {
     folder.unwrap_or(Path::new("."))
 }
 
-fn header(cut: Timestamp) -> String {
-    json!({ "discarded_after": time(cut), "timestamp": cut.to_string() }).to_string()
+fn header(cut: Option<Timestamp>) -> String {
+    let timestamp = cut.map(|it| it.to_string());
+    json!({ "discarded_after": cut.map(time), "timestamp": timestamp }).to_string()
 }
 
 /// The file of what was discarded after `cut`, if it is `path` or the newest such beside that.
 pub fn find(path: &Path, cut: Timestamp) -> Option<PathBuf> {
     let is_of_cut = |path: &PathBuf| {
         let file = File::open(path).map(|it| BufReader::new(it.take(MAX_HEADER_BYTES)));
-        file.is_ok_and(|it| it.lines().next().and_then(Result::ok) == Some(header(cut)))
+        file.is_ok_and(|it| it.lines().next().and_then(Result::ok) == Some(header(Some(cut))))
     };
     let files = fs::read_dir(folder_of(path))
         .ok()?

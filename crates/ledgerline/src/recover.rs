@@ -20,11 +20,11 @@ Some shard cannot yet say when that was. It may be hours ago.";
 const FORKED: &str = "\
 Some shards have commits that the oracles have lost, so the cluster has two histories.
 It will go back to just before they parted.";
-const ERASES: &str = "\
-Nodes that were in the lost history will erase their copies of any shard that others serve.
-Commits that only those copies have will be in no file. Copy those nodes' folders first.";
-const ERASED: &str = "\
-nothing was discarded, but commits that only the lost history's copies had may be gone
+const SETS_ASIDE: &str = "\
+Nodes that were in the lost history will set aside their copies of any shard that others serve, and need room for both.
+Commits that only those copies have will not be in the database, even with --keep-later. They will be written to a file.";
+const SET_ASIDE: &str = "\
+nothing was discarded, but commits that only the lost history had may be gone
 check your own records from when the oracles' folders were copied";
 const RESUMES: &str =
     "An earlier recovery has stopped the cluster, and did not finish. This will finish it.";
@@ -55,7 +55,7 @@ pub struct Args {
     // them. It is off because a transaction may then be left in part. Turn it on only if those commits
     // are worth more than whole books. See journal/recovery-to-one-moment.md.
     /// If a last copy is behind, keep the later commits of other shards. Transactions may be left in part
-    #[arg(long, conflicts_with = "discarded")]
+    #[arg(long)]
     keep_later: bool,
 }
 
@@ -69,7 +69,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let looked_for = path.clone();
     let done = args.target.ask(async move |admin| {
         let later = match args.keep_later {
-            true => Later::Keep,
+            true => Later::Keep(&mut file),
             false => Later::Discard(&mut file),
         };
         let done = admin.recover(later, confirm).await;
@@ -90,7 +90,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         None if done.is_overtaken => {
             say("another run has ended this recovery, and discarded nothing")?
         }
-        None if done.erases_copies => say(ERASED)?,
+        None if done.sets_copies_aside || done.changes > 0 => say(SET_ASIDE)?,
         None => say(describe_no_known_loss(done.unproven_after))?,
         Some(Loss::After(cut)) => say(format!(
             "the cluster is as it was at {}; {} since then are in {}",
@@ -99,6 +99,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             path.display()
         ))?,
         Some(Loss::InPart) => say("transactions may be left in part")?,
+    }
+    if done.changes > 0 && !matches!(done.loss, Some(Loss::After(_))) {
+        say(format!(
+            "the copies that were set aside have {} that the database may lack: see {}",
+            counted(done.changes, "change"),
+            path.display()
+        ))?;
     }
     let groups = counted(done.groups.len(), "group");
     if done.evicted.is_empty() {
@@ -173,7 +180,7 @@ fn describe_groups(plan: &RecoveryPlan) -> String {
         (has(|it| it == GroupId::ORACLE), ORACLE_LOSSES),
         (plan.is_resumed, RESUMES),
         (plan.has_forked, FORKED),
-        (plan.erases_copies, ERASES),
+        (plan.sets_copies_aside, SETS_ASIDE),
     ];
     let mut parts = vec![copies.join("\n")];
     parts.extend(losses.iter().filter(|it| it.0).map(|it| it.1.to_owned()));

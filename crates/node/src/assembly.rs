@@ -7,6 +7,7 @@ use base::{GroupId, Host, NodeId};
 use multiraft::{Commons, GroupSpec, ReplicaStatus, Replicas};
 use placement::{ClusterMap, Holdings, MapReplica, Membership, Reporter, Role};
 use rpc::{Links, Server, Switch};
+use shard::{AskSetAside, AskSetAsideDiscards, SetAside};
 use storage::{Disk, DiskError};
 
 use crate::bootstrap_record::{BootstrapRecord, Stance};
@@ -326,6 +327,7 @@ impl Assembly {
         let marker = Marker::serve(host, &self.server, reporter, disk.format.clone())?;
         let incarnation = self.incarnation(&disk)?;
         let register = self.register(&disk, identity.is_none())?;
+        let set_aside = self.set_aside(&disk)?;
         let reliance = report_reliance(&disk, reporter)?;
         let saved_positions = SavedPositions::load(disk.log.clone(), reporter)?;
         let (placement, mut saved) = self.join_with(&disk, identity, &incarnation).await?;
@@ -338,7 +340,9 @@ impl Assembly {
         marker.follow(async move |known| maps.map_when(|it| it.cluster_version() > known).await);
         let oracle = oracle_membership::oracle_client(host, links, &placement);
         let witnessed = self.await_witness(&oracle, &disk, reliance).await;
-        saved.catch_up(host, links, &disk, &placement).await?;
+        saved
+            .catch_up(host, links, (&disk, &set_aside), &placement)
+            .await?;
         host.spawn(saved_positions.keep_up(host.clone(), reporter.clone()));
 
         let id = placement.membership().node;
@@ -465,6 +469,22 @@ impl Assembly {
     fn incarnation(&self, disk: &Disk) -> Result<Rc<SavedIncarnation>, DiskError> {
         let (log, bulletin) = (disk.log.clone(), self.reporter.bulletin());
         SavedIncarnation::load(&self.host, &self.links, &self.server, log, bulletin)
+    }
+
+    /// Answers `recover` for the copies that are set aside. The saved incarnation must have been entered.
+    fn set_aside(&self, disk: &Disk) -> Result<Rc<SetAside>, DiskError> {
+        let (settings, generation) = (&self.config.settings.shard, self.links.generation().get());
+        let copies = Rc::new(SetAside::open(&self.host, disk, settings, generation)?);
+        let (host, own) = (self.host.clone(), copies.clone());
+        (self.server).on_request(move |AskSetAside, responder| {
+            responder.reply(&host.or_halt(own.unlisted()))
+        });
+        let own = (self.host.clone(), self.links.clone(), copies.clone());
+        self.server.serve(move |request: AskSetAsideDiscards| {
+            let (host, links, copies) = own.clone();
+            async move { host.or_halt(copies.discards(request, links.generation().get()).await) }
+        });
+        Ok(copies)
     }
 
     fn notary(&self, disk: &Disk, identity: Option<Identity>) -> Result<Rc<Notary>, StartError> {

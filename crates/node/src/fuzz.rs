@@ -110,6 +110,8 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Incarnation => Bodies::request::<map::AskIncarnation>(),
         Method::Reincarnate => Bodies::request::<map::Reincarnate>(),
         Method::AskToResolve => Bodies::request::<shard::AskToResolve>(),
+        Method::SetAside => Bodies::request::<shard::AskSetAside>(),
+        Method::SetAsideDiscards => Bodies::request::<shard::AskSetAsideDiscards>(),
         Method::Discards => Bodies::request::<shard::AskDiscards>(),
         Method::UnconfirmedTimestamps => oracle::fuzz::UNCONFIRMED_TIMESTAMPS,
         Method::Second => oracle::fuzz::SECOND,

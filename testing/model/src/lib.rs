@@ -4,6 +4,7 @@
 //! |---|---|
 //! | [`commit`] | prepares, the oracle's log of decisions, readers, leases and watches |
 //! | [`standby`] | a standby's direct answer to a coordinator, with elections and an old disk |
+//! | [`gaps`] | the timestamps that the oracle leaves below a commit, for its changes |
 //! | [`row`] | one row's additions and spills, through elections, handovers and splits |
 //! | [`hot_row`] | how a row passes between writers and adders |
 //! | [`wave`] | numbered transactions that share one turn at a row |
@@ -20,6 +21,8 @@
 //! | [`fence`] | a relayed request, while such a recovery raises its fence |
 //! | [`histories`] | a shard that outlives oracles which are put back from old disks |
 //! | [`two_maps`] | a split that only such a shard's copy of the map has |
+//! | [`set_aside`] | a lost history's copy, which makes way and is listed, through crashes |
+//! | [`forwarded_join`] | whose key is recorded for a node that joins through an oracle which follows |
 //! | [`upgrade`] | finalizing a rolling upgrade, while nodes go back |
 //!
 //! The tests search the small scenarios, and drop each rule in turn to see a promise break. The example
@@ -31,6 +34,8 @@ pub mod commit;
 mod decision_tests;
 pub mod fence;
 pub mod five_copies;
+pub mod forwarded_join;
+pub mod gaps;
 pub mod histories;
 pub mod hot_row;
 pub mod lost_oracle;
@@ -42,6 +47,7 @@ pub mod refresh;
 pub mod register;
 pub mod row;
 pub mod search;
+pub mod set_aside;
 pub mod split;
 pub mod stand_ins;
 pub mod standby;

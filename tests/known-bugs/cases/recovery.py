@@ -323,3 +323,53 @@ def recover_says_that_no_commit_is_lost_only_if_it_knows(db):
             db.command("local", "restart", name, timeout=4)
     said = must(db.command("recover", "--yes"))
     expect("so no commit is lost" not in said, "recover says that no commit is lost")
+
+
+def check_the_file_after_a_wrong_vouch(db, *options, splits):
+    """Every folder but that of data-1 goes back, and is vouched for. Only data-1 then has two commits, of which one has spilled."""
+    session, old = bank(db), ["oracle-1", "oracle-2", "oracle-3", "data-2", "data-3"]
+    session("CREATE TABLE notes (id int PRIMARY KEY, note text)")
+    time.sleep(6)
+    session("SELECT count(*) FROM accounts")
+    with launcher(db) as launch:
+        with db.frozen(*db.pids):
+            for name in old:
+                subprocess.run(["cp", "-a", "--sparse=always", db.folder / name, db.folder.parent / name], check=True)
+        insist(db, "UPDATE accounts SET balance = 777 WHERE balance = 0")
+        if splits:
+            must(db.command("split", 0))
+        insist(db, "INSERT INTO notes SELECT generate_series(1, 40000), repeat('lost', 100) ON CONFLICT DO NOTHING")
+        # This returns only once data-1 has both commits, since a later one needs its copy of every shard.
+        db.kill("data-2")
+        insist(db, "UPDATE accounts SET balance = 0")
+        db.kill(*db.pids)
+        for name in old:
+            db.wipe(name)
+            (db.folder.parent / name).rename(db.folder / name)
+        launch(*old, "coordinator-1")
+
+        def serves_once_vouched_for():
+            db.command("vouch", "--all")
+            return answer(db, "SELECT count(*) FROM accounts")
+
+        expect(until(serves_once_vouched_for, 60, 0.5), "set-up: the old folders do not serve")
+        launch("data-1")
+        expect(until(lambda: "that the oracles have lost" in db.log("data-1"), 60), "set-up: data-1 sees no second history")
+        said = must(db.command("recover", "--yes", *options))
+        lines = [json.loads(line) for file in db.folder.glob("discarded-*.jsonl") for line in file.read_text().splitlines()]
+        for value, count in [("777", 200), ("lost" * 100, 40000)]:
+            ids = sorted(int(it["after"][0]) for it in lines if "commit" in it and (it["after"] or [])[1:] == [value])
+            expect(ids == list(range(1, count + 1)), f"the file has {len(ids)} of a commit's {count} changes, after: {said}")
+        expect("set aside" in said, f"`recover` said only: {said}")
+        found = insist(db, "SELECT count(*), sum(balance) FROM accounts")
+        expect(found == [(200, 0)], f"after `recover`, the balances' count and sum are {found}")
+
+
+@case("lost", control=False, coordinators=1, seconds=240)
+def commits_that_only_a_lost_historys_copy_has_are_in_the_file(db):
+    check_the_file_after_a_wrong_vouch(db, splits=False)
+
+
+@case("lost", control=False, coordinators=1, seconds=240)
+def commits_of_a_lost_history_with_a_split_are_in_the_file_though_later_ones_are_kept(db):
+    check_the_file_after_a_wrong_vouch(db, "--keep-later", splits=True)

@@ -62,4 +62,4 @@ pub use register::{Candidacy, Errand, Errands};
 pub use replicas::Replicas;
 pub use spec::{Founding, GroupSpec, Member, ReplicaSet, StateMachine};
 pub use status::{Delays, ReplicaStatus, Role, Sickness, VouchError, Wait};
-pub use unopened::visit_unsaved_entries;
+pub use unopened::{entries_that_follow_the_store, read_commands, visit_unsaved_entries};

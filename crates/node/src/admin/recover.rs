@@ -13,6 +13,7 @@
 //!
 //! Each round acts on a fresh survey, so the command may be interrupted and run again.
 
+mod export;
 mod fence;
 mod fork;
 mod lost_maps;
@@ -30,9 +31,10 @@ use placement::{
     Standing, Survey, offer_old_copies,
 };
 
+pub use self::export::Archive;
 use self::fence::Fence;
 use self::moment::Judgement;
-pub use self::moment::{Archive, Later, Loss};
+pub use self::moment::{Later, Loss};
 use self::overlap::Overlaps;
 use super::vouch::{PAUSE, RECOVERY_TIMEOUT, Word, is_all_led, what_waits};
 use super::{Admin, VouchError};
@@ -49,7 +51,8 @@ pub struct RecoveryPlan {
     pub is_resumed: bool,
     /// Known only once every group has a leader, and present only if a last copy was behind.
     pub loss: Option<Loss>,
-    /// How many changes to rows that discards, of those that any copy has.
+    /// How many changes to rows are in the archive: those that `loss` discards, and those of copies that
+    /// were set aside.
     pub changes: usize,
     /// About how far the cluster will go back if a last copy is behind. `None` while some shard cannot be seen.
     pub likely_cut: Option<Timestamp>,
@@ -57,8 +60,8 @@ pub struct RecoveryPlan {
     pub unproven_after: Option<Timestamp>,
     /// Some shards have commits that the oracles have lost, so the cluster must go back.
     pub has_forked: bool,
-    /// Nodes with a lost history's map will erase their copies of the shards that others serve.
-    pub erases_copies: bool,
+    /// Nodes of a lost history will set aside their copies of the shards that others serve.
+    pub sets_copies_aside: bool,
     /// Another run ended the recovery, and `loss` is what that one chose.
     pub is_overtaken: bool,
 }
@@ -175,7 +178,7 @@ impl Admin {
             admin: self,
             confirm,
             later: match later {
-                Later::Keep => Later::Keep,
+                Later::Keep(archive) => Later::Keep(archive),
                 Later::Discard(archive) => Later::Discard(archive),
             },
             word,
@@ -190,7 +193,7 @@ impl Admin {
         loop {
             let began = self.host.now();
             let survey = self.survey().await.map_err(VouchError::from)?;
-            if is_sending_rows_to_a_child(&survey) {
+            if is_sending_rows_to_a_child(&survey) || lost_maps::is_setting_aside(&survey) {
                 recovery.renew_timeout();
             }
             let is_late = began > recovery.deadline;
@@ -436,8 +439,15 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
             Err(RecoverError::NoMoment(_)) if !is_settled && has_time => Judgement::Pending,
             judgement => judgement?,
         };
-        if let Judgement::Pending = judgement {
-            return Ok(false);
+        match judgement {
+            Judgement::Pending => return Ok(false),
+            Judgement::GoBack(_) => {}
+            Judgement::Whole | Judgement::KeepLater => {
+                let Some(changes) = scene.list_set_aside(fence, &mut self.later).await? else {
+                    return Ok(false);
+                };
+                self.agreed.changes = changes;
+            }
         }
         // The operator and the export may have taken any time.
         self.renew_timeout();
@@ -512,7 +522,7 @@ impl RecoveryPlan {
             changes,
             likely_cut,
             has_forked,
-            erases_copies,
+            sets_copies_aside,
             is_overtaken: _,
             unproven_after: _,
         } = news;
@@ -525,7 +535,7 @@ impl RecoveryPlan {
         self.unheard.extend(unheard);
         self.is_resumed |= is_resumed;
         self.has_forked |= has_forked;
-        self.erases_copies |= erases_copies;
+        self.sets_copies_aside |= sets_copies_aside;
         Ok(true)
     }
 
@@ -538,7 +548,7 @@ impl RecoveryPlan {
         self.evicted.retain(|it| !agreed.evicted.contains(it));
         self.unheard.retain(|it| !agreed.unheard.contains(it));
         self.has_forked &= !agreed.has_forked;
-        self.erases_copies &= !agreed.erases_copies;
+        self.sets_copies_aside &= !agreed.sets_copies_aside;
         self.loss.take_if(|it| Some(*it) == agreed.loss);
         self
     }
@@ -632,7 +642,8 @@ impl<'a> Scene<'a> {
             groups: self.last_copies.iter().map(describe).collect(),
             evicted: lost.map(|it| it.name.clone()).collect(),
             unheard: unheard.map(|it| it.name.clone()).collect(),
-            erases_copies: (self.lost_maps.as_ref()).is_some_and(|it| !it.served.is_empty()),
+            sets_copies_aside: (self.lost_maps.as_ref()).is_some_and(|it| !it.served.is_empty())
+                || fork::supersedes_a_copy(self.survey, self.map),
             ..RecoveryPlan::default()
         }
     }

@@ -156,7 +156,7 @@ fn so_does_a_sound_shard_if_a_definition_is_lost_and_nothing_is_rolled_back() {
     tell_catching(&["miss-a-lost-successor"], async |cluster| {
         let cases = ["ALTER SEQUENCE $ MAXVALUE 2000; DRAW"];
         let side = cluster.sim.random().pick(&[0, 1]);
-        check_short_sequences(cluster, Later::Keep, side, &cases).await;
+        check_short_sequences(cluster, Later::Keep(&mut Vec::new()), side, &cases).await;
     });
 }
 

@@ -98,7 +98,10 @@ fn no_consumer_goes_on_across_a_recovery_that_keeps_parts_of_commits() {
         lose_the_other_two(cluster, &lost);
         cluster.settled().await;
         let admin = cluster.admin();
-        admin.recover(node::Later::Keep, |_| true).await.unwrap();
+        admin
+            .recover(node::Later::Keep(&mut Vec::new()), |_| true)
+            .await
+            .unwrap();
         run(cluster, "UPDATE t SET n = 7").await;
 
         assert!(transaction(&mut feed).await.is_err());

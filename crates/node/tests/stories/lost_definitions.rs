@@ -60,7 +60,10 @@ async fn recover(cluster: &Cluster<'_>) {
 }
 
 async fn recover_keeping_later(cluster: &Cluster<'_>) {
-    let plan = cluster.admin().recover(Later::Keep, |_| true).await;
+    let plan = cluster
+        .admin()
+        .recover(Later::Keep(&mut Vec::new()), |_| true)
+        .await;
     assert_eq!(plan.unwrap().loss, Some(Loss::InPart));
 }
 
@@ -371,7 +374,9 @@ fn a_table_whose_drop_is_discarded_keeps_its_rows() {
 
 #[test]
 fn a_table_that_was_dropped_before_a_recovery_that_keeps_later_commits_gives_up_its_space() {
-    tell(async |cluster| drop_a_table_before_a_recovery(cluster, Later::Keep).await);
+    tell(async |cluster| {
+        drop_a_table_before_a_recovery(cluster, Later::Keep(&mut Vec::new())).await
+    });
 }
 
 #[test]

@@ -117,7 +117,7 @@ fn a_run_that_another_has_overtaken_says_what_that_one_did() {
             }
             cluster
                 .admin()
-                .recover(Later::Keep, |_| true)
+                .recover(Later::Keep(&mut Vec::new()), |_| true)
                 .await
                 .unwrap();
             network.release();

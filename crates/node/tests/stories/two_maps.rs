@@ -1,12 +1,14 @@
 //! The oracles go on from old disks, and so the cluster has two maps. Only data nodes have the lost one.
 
-use base::ShardId;
-use node::{SplitOrder, Spread};
+use base::{ShardId, Slot};
+use node::{Discard, Later, SplitOrder, Spread};
+use rpc::Method;
 
 use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, Recover, everyone, tell, tell_catching};
 use crate::cold_copies::{Copies, split};
 use crate::four_disks::{put_back_behind, read_no_half};
 use crate::last_copy::{RESOLVING, add_to_every_row, count, fill};
+use crate::last_of_a_split::lose_every;
 use crate::whole_books::fill_two_shards;
 
 const NEWCOMERS: [&str; 3] = ["data-7", "data-8", "data-9"];
@@ -260,7 +262,7 @@ async fn go_on_without_the_third_copy(cluster: &Cluster<'_>, also_split: Option<
     cluster.start(&DATA[..1]);
     cluster.settled().await;
     let agreed = cluster.admin().go_back(|_| true).await.unwrap();
-    assert!(agreed.erases_copies);
+    assert!(agreed.sets_copies_aside);
     assert!(cluster.machine(DATA[0]).is_up());
     assert_serves(cluster, &DATA).await;
 }
@@ -279,7 +281,7 @@ fn so_does_its_child_if_the_other_history_has_given_away_its_id() {
     }
 }
 
-/// An open bug, as is the next. See journal/two-maps.md.
+/// An open bug. See journal/two-maps.md.
 #[test]
 #[should_panic(expected = "MapsConflict")]
 fn recover_joins_two_histories_that_gave_one_id_to_different_data_nodes() {
@@ -295,16 +297,139 @@ fn recover_joins_two_histories_that_gave_one_id_to_different_data_nodes() {
     });
 }
 
+/// The lost history took each of the twenty rows from 1 to 2.
+fn assert_lists_each_row_once(file: &[Discard]) {
+    let rows = file
+        .iter()
+        .filter_map(|it| types::row::decode(it.after.as_ref()?).ok());
+    let texts = rows.map(|row| Vec::from_iter(row.iter().map(ToString::to_string)).join(" "));
+    let mut listed = Vec::from_iter(texts);
+    let mut expected = Vec::from_iter((1..=20).map(|id| format!("{id} 2")));
+    listed.retain(|it| expected.contains(it));
+    listed.sort();
+    expected.sort();
+    assert_eq!(listed, expected, "the file lacks changes, or repeats them");
+}
+
+/// Returns what was written to the file.
+async fn recover(cluster: &Cluster<'_>, keeps_later: bool) -> Vec<Discard> {
+    let mut file = Vec::new();
+    let later = match keeps_later {
+        true => Later::Keep(&mut file),
+        false => Later::Discard(&mut file),
+    };
+    cluster.admin().recover(later, |_| true).await.unwrap();
+    file
+}
+
+/// Children take all the rows of the nodes that go back, since no disk would otherwise have their changes.
+async fn lose_a_child_that_will_give_way(cluster: &Cluster<'_>) -> Parting {
+    let parting = Parting::begin(cluster).await;
+    let admin = cluster.admin();
+    for parent in cluster.settled().await.shards {
+        if parent.group.replicas.iter().any(|it| it == parting.old[0]) {
+            let (shard, at) = (parent.id, Some(Slot(parent.slots.first.0 + 1)));
+            let onto = parting.whole.map(str::to_owned).into();
+            let child = admin.split(&SplitOrder { shard, at, onto }).await.unwrap();
+            admin.await_child(child).await.unwrap();
+        }
+    }
+    parting.go_on_without(cluster, &[]).await;
+    cluster.start(&parting.whole);
+    cluster.settled().await;
+    parting
+}
+
 #[test]
-#[should_panic(expected = "the file lacks changes")]
 fn the_changes_of_a_child_that_gives_way_are_listed_as_discarded() {
+    tell_catching(&["erase-a-lost-historys-copy"], async |cluster| {
+        lose_a_child_that_will_give_way(cluster).await;
+        assert_lists_each_row_once(&recover(cluster, false).await);
+    });
+}
+
+#[test]
+fn so_they_are_by_a_second_run_after_a_power_cut() {
     tell(async |cluster| {
-        let parting = Parting::begin(cluster).await;
-        split(cluster, ShardId(0), parting.whole).await;
-        parting.go_on_without(cluster, &[]).await;
-        cluster.start(&parting.whole);
+        let Parting { whole, .. } = lose_a_child_that_will_give_way(cluster).await;
+        let admin = cluster.admin();
+        admin.go_back(|it| it.loss.is_none()).await.unwrap_err();
         cluster.settled().await;
-        let plan = cluster.admin().go_back(|_| true).await.unwrap();
-        assert!(plan.changes >= 20, "the file lacks changes");
+        (whole.iter()).for_each(|name| cluster.machine(name).cut_power());
+        cluster.start(&whole);
+        cluster.settled().await;
+        assert_lists_each_row_once(&recover(cluster, false).await);
+    });
+}
+
+/// A commit is acknowledged, and all disks but that of `data-1` go back and are vouched for.
+async fn leave_a_commit_to_one_copy(
+    cluster: &Cluster<'_>,
+    parent: Option<ShardId>,
+    is_finished: bool,
+) {
+    fill(cluster).await;
+    cluster.sim.sleep(A_WHILE / 2).await;
+    count(cluster).await;
+    let copies = Copies::take(cluster, &[&ORACLES[..], &DATA[1..]].concat()).await;
+    cluster.machine(DATA[0]).drive().put_off_compaction();
+    if let Some(parent) = parent {
+        split(cluster, parent, DATA).await;
+    }
+    if is_finished {
+        commit_once_more(cluster).await;
+    } else {
+        lose_every(cluster, Method::Finish);
+        add_to_every_row(cluster).await;
+        cluster.crash(&ORACLES);
+        cluster.sim.sleep(RESOLVING).await;
+    }
+    cluster.crash(&everyone());
+    cluster.sim.network().intercept(|_| simhost::Fate::Deliver);
+    copies.put_back(cluster).await;
+    cluster.settled().await;
+    cluster.admin().vouch_for_all().await.unwrap();
+    cluster.start(&DATA[..1]);
+    cluster.settled().await;
+}
+
+#[test]
+fn a_commit_that_only_a_lost_historys_copy_has_is_in_the_file_even_if_later_ones_are_kept() {
+    for keeps_later in [false, true] {
+        tell(async |cluster| {
+            leave_a_commit_to_one_copy(cluster, Some(ShardId(0)), true).await;
+            assert_lists_each_row_once(&recover(cluster, keeps_later).await);
+            assert_serves(cluster, &DATA).await;
+        });
+    }
+}
+
+#[test]
+fn a_later_recovery_does_not_list_it_again() {
+    tell(async |cluster| {
+        leave_a_commit_to_one_copy(cluster, Some(ShardId(0)), false).await;
+        recover(cluster, false).await;
+        cluster.settled().await;
+        cluster.crash(&DATA[1..]);
+        cluster.settled().await;
+        assert_eq!(recover(cluster, false).await.len(), 0);
+    });
+}
+
+#[test]
+fn a_commit_that_such_a_copy_had_only_prepared_is_in_the_file() {
+    tell_catching(&["set-aside-without-the-log"], async |cluster| {
+        leave_a_commit_to_one_copy(cluster, Some(ShardId(0)), false).await;
+        assert_lists_each_row_once(&recover(cluster, false).await);
+        assert_serves(cluster, &DATA).await;
+    });
+}
+
+#[test]
+fn so_is_one_of_a_history_in_which_the_map_never_changed() {
+    tell(async |cluster| {
+        leave_a_commit_to_one_copy(cluster, None, true).await;
+        assert_lists_each_row_once(&recover(cluster, false).await);
+        assert_serves(cluster, &DATA).await;
     });
 }

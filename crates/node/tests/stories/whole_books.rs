@@ -112,7 +112,7 @@ fn an_operator_who_declines_the_moment_loses_nothing_and_is_told_to_run_it_again
         assert!(session.query(COUNT).await.is_err());
         let plan = cluster
             .admin()
-            .recover(Later::Keep, |_| true)
+            .recover(Later::Keep(&mut Vec::new()), |_| true)
             .await
             .unwrap();
         assert!(plan.is_resumed && plan.loss == Some(Loss::InPart));

@@ -115,6 +115,10 @@ pub enum Method {
     Discards = 56,
     Export = 78,
 
+    // From an operator to a data node.
+    SetAside = 156,
+    SetAsideDiscards = 157,
+
     // From an operator who finalizes an upgrade: to each node with a disk, and then to the map's leader.
     MarkFormat = 79,
     Upgrade = 80,
@@ -186,6 +190,8 @@ impl Method {
                 | Self::LeapCatalog
                 | Self::Reincarnate
                 | Self::Discards
+                | Self::SetAside
+                | Self::SetAsideDiscards
         )
     }
 

@@ -58,6 +58,7 @@ pub use deadlock::serve_deadlock_detector;
 pub use mvcc::versions::{Version, Versions};
 pub use reliance::{primaries_met, reliance_of, resolved_in_logs};
 pub use resolved::{AskDiscards, AskToResolve, Bookmark, Discard, DiscardPage, Fate};
+pub use resolved::{AskSetAside, AskSetAsideDiscards, CopyName, SetAside};
 pub use shards::{Shards, forced_recovery_commands};
 
 #[derive(Clone, Debug)]

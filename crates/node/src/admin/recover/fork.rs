@@ -6,7 +6,7 @@
 //! The oracles' groups have leaders. Each is treated as a last copy all the same, though no member is given
 //! up, so that its terms and timestamps leap past those of both histories.
 
-use base::{GroupId, Timestamp};
+use base::{ClusterVersion, GroupId, Timestamp};
 use multiraft::{Position, TERMS_LEAPT};
 use placement::messages::TIMEOUT;
 use placement::{ClusterMap, Finding, Incarnation, Prognosis, Report, Role, Survey};
@@ -21,6 +21,14 @@ fn dissenters(survey: &Survey) -> impl Iterator<Item = &Report> {
 
 pub(super) fn is_reported(survey: &Survey) -> bool {
     dissenters(survey).next().is_some()
+}
+
+/// Whether a dissenter holds a shard that others serve, and so will set its copy aside.
+pub(super) fn supersedes_a_copy(survey: &Survey, map: &ClusterMap) -> bool {
+    let dissents = |id| dissenters(survey).any(|it| it.profile == map.node(id).profile());
+    let is_served = |shard| survey.reports.values().any(|it| it.serves(shard));
+    map.cluster_version() >= ClusterVersion::V7
+        && (map.shards().iter()).any(|it| is_served(it.id) && it.holders().any(dissents))
 }
 
 /// The last moment that all histories share, which is zero if that cannot be told. `None` if a node has not said.

@@ -9,7 +9,7 @@ use placement::{ClusterMap, LostMaps, Report, Role, ShardInfo, Survey};
 use rpc::Links;
 
 use crate::positions::ORACLES_ARE_BEHIND;
-use crate::saved_map::MAP_IS_BEHIND;
+use crate::saved_map::{MAP_IS_BEHIND, SETTING_ASIDE};
 
 fn awaits_recovery(node: &Report) -> bool {
     matches!(
@@ -20,7 +20,12 @@ fn awaits_recovery(node: &Report) -> bool {
 
 /// Whether a node has yet to take up the merged map. It must see which shards are served, before they restart.
 pub(super) fn is_awaited(survey: &Survey) -> bool {
-    survey.reports.values().any(awaits_recovery)
+    survey.reports.values().any(awaits_recovery) || is_setting_aside(survey)
+}
+
+/// Whether a node is copying its shards, which takes as long as they are large.
+pub(super) fn is_setting_aside(survey: &Survey) -> bool {
+    (survey.reports.values()).any(|it| it.starting.as_deref() == Some(SETTING_ASIDE))
 }
 
 /// `None` unless a node that waits has such a version. One that does not answer goes on waiting.

@@ -5,56 +5,23 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::time::Duration;
 
 use base::{GroupId, SlotRange, Timestamp};
 use multiraft::Position;
 use oracle::{Recorded, Ticket};
 use placement::{Gap, Incarnation, Report, ShardReport, Survey};
-use protocol::Route;
-use rpc::CallError;
-use shard::{AskDiscards, Bookmark, Discard};
 
+use super::export::{Archive, Export, find_set_aside};
 use super::fence::Fence;
 use super::{RecoverError, RecoveryPlan, Scene};
 
-/// How long a leader may take over one page of what is discarded. That doubles for one that is alive,
-const PAGE_TIMEOUT: Duration = Duration::from_secs(10);
-/// up to this.
-const MAX_PAGE_TIMEOUT: Duration = Duration::from_secs(640);
-
 /// What a recovery does with the commits that are later than what a last copy has.
 pub enum Later<'a> {
-    /// They stay wherever they survive, so a transaction may be left in part.
-    Keep,
+    /// They stay wherever they survive, so a transaction may be left in part. Those of copies that
+    /// were set aside are written here.
+    Keep(&'a mut dyn Archive),
     /// They are written here, and then discarded at every shard.
     Discard(&'a mut dyn Archive),
-}
-
-/// Takes a copy of the changes that a recovery is about to discard.
-pub trait Archive {
-    /// Drops whatever an earlier attempt of the same command has written. It will be given every change
-    /// of the commits up to `whole_through`, and perhaps only parts of later ones.
-    fn begin(&mut self, cut: Timestamp, whole_through: Timestamp) -> io::Result<()>;
-    fn write(&mut self, discards: Vec<Discard>) -> io::Result<()>;
-    /// Nothing is discarded until this has made the copy durable.
-    fn finish(&mut self) -> io::Result<()>;
-}
-
-impl Archive for Vec<Discard> {
-    fn begin(&mut self, _: Timestamp, _: Timestamp) -> io::Result<()> {
-        self.clear();
-        Ok(())
-    }
-
-    fn write(&mut self, discards: Vec<Discard>) -> io::Result<()> {
-        self.extend(discards);
-        Ok(())
-    }
-
-    fn finish(&mut self) -> io::Result<()> {
-        Ok(())
-    }
 }
 
 /// What is lost because a last copy is behind.
@@ -141,18 +108,21 @@ impl Scene<'_> {
         });
         let archive = match later {
             _ if behind.is_empty() => return Ok(Judgement::Whole),
-            Later::Keep => return ask(Loss::InPart, 0).map(|()| Judgement::KeepLater),
+            Later::Keep(_) => return ask(Loss::InPart, 0).map(|()| Judgement::KeepLater),
             Later::Discard(archive) => archive,
         };
         let cut = match common_moment(incarnation, &reports) {
             Err(_) if is_a_child_about_to_inherit(self.survey) => return Ok(Judgement::Pending),
             cut => cut?,
         };
-        let unwritten = |error: io::Error| RecoverError::Unwritten(error.to_string());
+        let Some(set_aside) = find_set_aside(self.survey, &fence.links).await else {
+            return Ok(Judgement::Pending);
+        };
         let whole_through = whole_through(incarnation, &behind, &reports);
-        (archive.begin(cut, whole_through.unwrap_or(Timestamp(u64::MAX)))).map_err(unwritten)?;
-        let Some(changes) = (export(fence, &shards, cut, *archive).await).map_err(unwritten)?
-        else {
+        (archive.begin(Some(cut), whole_through.unwrap_or(Timestamp(u64::MAX))))
+            .map_err(unwritten)?;
+        let export = Export::new(&fence.links, *archive, cut);
+        let Some(changes) = export.run(&set_aside, &shards).await.map_err(unwritten)? else {
             return Ok(Judgement::Pending);
         };
         ask(Loss::After(cut), changes)?;
@@ -165,6 +135,28 @@ impl Scene<'_> {
             Ok(()) => Judgement::GoBack(Gap { cut, resumed }),
             Err(_) => Judgement::Pending,
         })
+    }
+
+    /// For a cluster that does not go back: writes down what the copies that were set aside have of their
+    /// lost history. Returns how many changes those are, if every node has answered.
+    pub(super) async fn list_set_aside(
+        &self,
+        fence: &Fence,
+        (Later::Keep(archive) | Later::Discard(archive)): &mut Later<'_>,
+    ) -> Result<Option<usize>, RecoverError> {
+        let set_aside = match find_set_aside(self.survey, &fence.links).await {
+            Some(copies) if !copies.is_empty() => copies,
+            none => return Ok(none.map(|_| 0)),
+        };
+        // With no fork, they have finished no commit that the oracles lack. But they may have prepared one.
+        let cut = (fence.incarnation().fork()).unwrap_or(Timestamp(u64::MAX));
+        archive.begin(None, Timestamp::ZERO).map_err(unwritten)?;
+        let export = Export::new(&fence.links, *archive, cut);
+        let changes = export.run(&set_aside, &[]).await.map_err(unwritten)?;
+        if changes > Some(0) {
+            archive.finish().map_err(unwritten)?;
+        }
+        Ok(changes)
     }
 
     /// If no copy is known to be behind: the last moment up to which that is proof, unless it is for all.
@@ -304,34 +296,6 @@ fn common_moment(
     Ok(cut)
 }
 
-/// Returns how many changes there are, if every leader has answered.
-async fn export(
-    fence: &Fence,
-    shards: &[(&Report, &ShardReport)],
-    cut: Timestamp,
-    archive: &mut dyn Archive,
-) -> io::Result<Option<usize>> {
-    let (mut count, mut timeout) = (0, PAGE_TIMEOUT);
-    for (node, report) in shards {
-        let (shard, slots) = (report.shard, report.slots.expect("it serves"));
-        let (route, link) = (
-            Route { shard, slots },
-            fence.links.bulk_to(&node.profile.address),
-        );
-        let mut next = Some(Bookmark::default());
-        while let Some(from) = next {
-            let request = AskDiscards { route, cut, from };
-            let page = loop {
-                match link.call(&request, timeout).await {
-                    Ok(Some(page)) => break page,
-                    Err(CallError::TimedOut) if timeout < MAX_PAGE_TIMEOUT => timeout *= 2,
-                    _ => return Ok(None),
-                }
-            };
-            count += page.discards.len();
-            archive.write(page.discards)?;
-            next = page.next;
-        }
-    }
-    Ok(Some(count))
+fn unwritten(error: io::Error) -> RecoverError {
+    RecoverError::Unwritten(error.to_string())
 }

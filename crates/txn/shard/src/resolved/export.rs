@@ -1,19 +1,21 @@
 //! Lists what a rollback would discard, while the cluster is fenced and nothing changes.
 
+use std::ops::ControlFlow;
 use std::rc::Rc;
 
-use base::{Key, ShardId, SlotRange, Timestamp, codec};
+use base::codec::{self, Malformed};
+use base::{Key, ShardId, SlotRange, TableId, Timestamp};
 use bytes::Bytes;
 use protocol::Route;
 use rpc::{Message, Method, Request, Server};
 use serde::{Deserialize, Serialize};
 use types::Increment;
 
-use super::walk::{Cursor, Late};
-use crate::Shards;
-use crate::machine::Changes;
+use super::walk::{Cursor, Late, Page};
+use crate::machine::{Changes, Replicated};
 use crate::mvcc::part::PartId;
 use crate::replica::Replica;
+use crate::{Settings, Shards};
 
 /// One change to one row.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,11 +83,8 @@ impl Shards {
         server.serve(move |AskDiscards { route, cut, from }| {
             let replica = shards.fenced_leader(route.shard, route.slots);
             async move {
-                let mut page = replica?.discards(route.slots, cut, from).await;
-                // It would only repeat the rows.
-                page.discards
-                    .retain(|it| it.key.table() != base::TableId::CHANGE_LOG);
-                Some(page)
+                let page = replica?.discards(route.slots, cut, from).await;
+                Some(page.without_change_log())
             }
         });
     }
@@ -100,32 +99,57 @@ impl Shards {
 
 impl Replica {
     async fn discards(&self, slots: SlotRange, cut: Timestamp, from: Bookmark) -> DiscardPage {
-        let from = match from.0 {
-            Stage::Prepared(listed) => return self.prepared_discards(listed),
-            Stage::Stored(from) => from,
-        };
-        let page = self.later_than(cut, slots, from).await;
-        DiscardPage {
-            discards: page.versions.into_iter().map(Discard::from).collect(),
-            next: page.next.map(|cursor| Bookmark(Stage::Stored(cursor))),
+        let prepared = from.prepared_page(&self.state.borrow(), &self.node.settings);
+        match self.node.host.or_halt(prepared) {
+            ControlFlow::Break(page) => page,
+            ControlFlow::Continue(from) => self.later_than(cut, slots, from).await.into(),
         }
     }
+}
 
-    fn prepared_discards(&self, listed: usize) -> DiscardPage {
-        let (state, node) = (self.state.borrow(), &self.node);
-        let parts = state.parts().map(|part| node.host.or_halt(part));
-        let mut rest = (parts.flat_map(|(id, part)| changes_of(id, part.changes))).skip(listed);
-        let (mut discards, mut bytes) = (Vec::new(), 0);
-        while bytes < node.settings.spill_bytes {
-            let Some(discard) = rest.next() else {
-                let next = Some(Bookmark(Stage::Stored(Cursor::default())));
-                return DiscardPage { discards, next };
+impl Bookmark {
+    /// The next page of prepared changes or, once those are listed, where the walk of the store goes on.
+    pub(super) fn prepared_page(
+        self,
+        state: &Replicated,
+        settings: &Settings,
+    ) -> Result<ControlFlow<DiscardPage, Cursor>, Malformed> {
+        let listed = match self.0 {
+            Stage::Prepared(listed) => listed,
+            Stage::Stored(from) => return Ok(ControlFlow::Continue(from)),
+        };
+        let changes = state.parts().flat_map(|part| match part {
+            Ok((id, part)) => Vec::from_iter(changes_of(id, part.changes).into_iter().map(Ok)),
+            Err(error) => vec![Err(error)],
+        });
+        let (mut rest, mut discards, mut bytes) = (changes.skip(listed), Vec::new(), 0);
+        while bytes < settings.spill_bytes {
+            let Some(discard) = rest.next().transpose()? else {
+                let next = Some(Self(Stage::Stored(Cursor::default())));
+                return Ok(ControlFlow::Break(DiscardPage { discards, next }));
             };
             bytes += codec::encode(&discard).len();
             discards.push(discard);
         }
-        let next = Some(Bookmark(Stage::Prepared(listed + discards.len())));
-        DiscardPage { discards, next }
+        let next = Some(Self(Stage::Prepared(listed + discards.len())));
+        Ok(ControlFlow::Break(DiscardPage { discards, next }))
+    }
+}
+
+impl DiscardPage {
+    /// The change log would only repeat the rows.
+    pub(super) fn without_change_log(mut self) -> Self {
+        (self.discards).retain(|it| it.key.table() != TableId::CHANGE_LOG);
+        self
+    }
+}
+
+impl From<Page> for DiscardPage {
+    fn from(page: Page) -> Self {
+        Self {
+            discards: page.versions.into_iter().map(Discard::from).collect(),
+            next: page.next.map(|cursor| Bookmark(Stage::Stored(cursor))),
+        }
     }
 }
 

@@ -19,9 +19,11 @@ mod outcomes;
 mod publish;
 mod request;
 mod rollback;
+mod set_aside;
 pub(crate) mod walk;
 
 pub use export::{AskDiscards, Bookmark, Discard, DiscardPage, Fate};
 pub(crate) use outcomes::LostOutcome;
 pub(crate) use publish::{Spreading, publish};
 pub use request::AskToResolve;
+pub use set_aside::{AskSetAside, AskSetAsideDiscards, CopyName, SetAside};

@@ -11,6 +11,7 @@ use protocol::changes::ChangeRef;
 use serde::{Deserialize, Serialize};
 use storage::{DiskError, Space, View, Visitor};
 
+use crate::Settings;
 use crate::mvcc::spills::Spills;
 use crate::mvcc::versions::{self, Version, Versions};
 use crate::replica::Replica;
@@ -62,7 +63,19 @@ pub struct Scope {
     pub through: Option<Timestamp>,
 }
 
-struct Walk {
+impl Scope {
+    pub(super) fn later_than(cut: Timestamp, slots: SlotRange) -> Self {
+        Self {
+            slots,
+            end: None,
+            keys: None,
+            after: cut,
+            through: None,
+        }
+    }
+}
+
+pub(super) struct Walk {
     store: Box<dyn View + Send + Sync>,
     group: GroupId,
     scope: Scope,
@@ -95,14 +108,7 @@ impl Page {
 impl Replica {
     /// Reads off this thread the next of the versions in `slots` that had not committed by `cut`.
     pub(super) async fn later_than(&self, cut: Timestamp, slots: SlotRange, from: Cursor) -> Page {
-        let scope = Scope {
-            slots,
-            end: None,
-            keys: None,
-            after: cut,
-            through: None,
-        };
-        self.walk(scope, from).await
+        self.walk(Scope::later_than(cut, slots), from).await
     }
 
     pub async fn walk(&self, scope: Scope, from: Cursor) -> Page {
@@ -121,7 +127,23 @@ impl Replica {
 }
 
 impl Walk {
-    fn page(&self, from: &Cursor) -> Result<Page, DiskError> {
+    pub fn of(
+        store: Box<dyn View + Send + Sync>,
+        group: GroupId,
+        scope: Scope,
+        settings: &Settings,
+    ) -> Result<Self, DiskError> {
+        Ok(Self {
+            spills: Spills::load(&*store, group)?,
+            store,
+            group,
+            scope,
+            max_rows: settings.page_rows,
+            max_bytes: settings.spill_bytes,
+        })
+    }
+
+    pub fn page(&self, from: &Cursor) -> Result<Page, DiskError> {
         let (mut page, mut examined, mut outcome) = (Page::default(), 0, Ok(()));
         let mut passed_bytes = 0;
         let mut visit = |key: &[u8], stored: &[u8]| {

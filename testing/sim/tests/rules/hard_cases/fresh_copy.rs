@@ -101,7 +101,7 @@ async fn recover_from(bank: &Bank<'_>, lost: &[&Member], last: &Member) {
     bank.sim.sleep(3 * SECOND).await;
     bank.cluster
         .admin()
-        .recover(node::Later::Keep, |_| true)
+        .recover(node::Later::Keep(&mut Vec::new()), |_| true)
         .await
         .unwrap();
     bank.sim.sleep(3 * SECOND).await;

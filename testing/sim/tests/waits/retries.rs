@@ -454,6 +454,27 @@ fn a_transaction_that_is_sent_whole_times_out_on_time() {
 }
 
 #[test]
+fn so_does_one_whose_shards_do_not_answer() {
+    let pay = |id| format!("UPDATE t SET n = 5 WHERE id = {id}");
+    for sql in [pay(2), format!("BEGIN; {}; {}; COMMIT", pay(1), pay(2))] {
+        // It is first speculated, and later follows templates.
+        for earlier_runs in [1, 8] {
+            tell(SCHEMA, async |pair| {
+                pair.second("SET statement_timeout = '4s'").await;
+                for _ in 0..earlier_runs {
+                    pair.second(&sql).await;
+                }
+                (pair.cluster.data_nodes.iter()).for_each(|it| pair.cluster.isolate(it));
+                let began = pair.cluster.host().now();
+                assert_eq!(pair.second(&sql).await, "57014");
+                let waited = pair.cluster.host().now() - began;
+                assert!((40 * MOMENT..41 * MOMENT).contains(&waited), "{waited:?}");
+            });
+        }
+    }
+}
+
+#[test]
 fn a_session_that_is_terminated_is_not_told_to_repeat_its_commit() {
     tell(SCHEMA, async |pair| {
         let pid = pair.second("SELECT pg_backend_pid()").await;

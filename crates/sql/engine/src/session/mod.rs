@@ -238,6 +238,14 @@ impl Session {
         self.speculation_state.is_provisional() || self.guess.is_provisional()
     }
 
+    /// Present until it is rewound, if it has a timeout.
+    pub fn start_of_failed_blind_commit(&self) -> Option<base::Instant> {
+        match self.speculation_state {
+            SpeculationState::Lost { began, .. } => began,
+            _ => None,
+        }
+    }
+
     /// Whether it is between transactions and has no advisory locks, so that nobody waits for it.
     pub fn holds_nothing(&self) -> bool {
         !self.has_transaction()
@@ -545,7 +553,7 @@ impl Session {
         Ok(())
     }
 
-    /// A blind commit that waits this long is run again, and only then does a timeout start.
+    /// A blind commit that waits this long is run again in the ordinary way, in which it can time out.
     fn blind_timeouts(&self) -> Timeouts {
         let timeouts = self.session_state.variables.timeouts();
         let shortest = timeouts.statement.into_iter().chain(timeouts.lock).min();

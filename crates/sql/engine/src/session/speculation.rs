@@ -10,7 +10,7 @@ use std::mem;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::Timestamp;
+use base::{Instant, Timestamp};
 use bytes::Bytes;
 use coordinator::{Blind, BlindError, CatalogEpoch, Timeouts, Transaction, TxnError};
 use futures_lite::future::zip;
@@ -39,8 +39,13 @@ pub enum SpeculationState {
     /// The same, but it has been tried blind this many times.
     Reopened(u32),
     Speculating(Box<Speculation>),
-    /// The bet is lost, and this is what to do after rewinding.
-    Lost(Box<SpeculationState>),
+    /// The bet is lost.
+    Lost {
+        /// What to do after rewinding.
+        next: Box<SpeculationState>,
+        /// When its commit began, if the session has a timeout.
+        began: Option<Instant>,
+    },
     /// Run blind, it failed. These are the true answers to its statements.
     Replaying(VecDeque<Result<CommandTag, Failure>>),
     Ordinary,
@@ -65,7 +70,7 @@ pub struct Answer {
 
 impl SpeculationState {
     pub fn is_provisional(&self) -> bool {
-        matches!(self, Self::Speculating(_) | Self::Lost(_))
+        matches!(self, Self::Speculating(_) | Self::Lost { .. })
     }
 
     /// Whether it has answered a statement on a bet that still stands.
@@ -84,7 +89,7 @@ impl SpeculationState {
     pub fn rewind(&mut self) {
         *self = match mem::take(self) {
             Self::Speculating(_) => Self::Ordinary,
-            Self::Lost(next) => *next,
+            Self::Lost { next, .. } => *next,
             other => other,
         };
     }
@@ -195,6 +200,7 @@ impl SpeculationState {
         session_state.draft.take();
         let (answers, retries) = (&speculation.answers, speculation.retries);
         let has_timeout = timeouts.at_most.is_some();
+        let began = has_timeout.then(|| engine.host().now());
         let outcome = match speculation.transaction.into_gathered() {
             Some(blind) => engine.coordinator().commit_blind(blind, timeouts).await,
             // Only a commit would confirm the schema.
@@ -239,7 +245,10 @@ impl SpeculationState {
                 )
             }
         };
-        *self = Self::Lost(next.into());
+        *self = Self::Lost {
+            next: next.into(),
+            began,
+        };
         Err(Failure::needs_snapshot())
     }
 

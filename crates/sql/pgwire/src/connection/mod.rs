@@ -56,6 +56,7 @@ pub struct Connection<'a> {
     window: Window,
     /// How long the running step took in the earlier runs of its transaction that it failed.
     time_spent: Duration,
+    blind_wait: Option<retry::BlindWait>,
     /// The client has been told that we are ready, and has begun no pipeline since. As in
     /// PostgreSQL, the idle timeouts count only then.
     is_idle: Cell<bool>,
@@ -132,6 +133,7 @@ impl<'a> Connection<'a> {
             progress,
             window: Window::default(),
             time_spent: Duration::ZERO,
+            blind_wait: None,
             is_idle: Cell::new(true),
             dismissal,
             charge: memory.charge(),
@@ -220,6 +222,9 @@ impl<'a> Connection<'a> {
                     }
                     self.retrace(&mut attempt, outcome.err());
                 }
+                Ok(()) if self.session.block() == Block::Idle && !self.progress.is_preparing => {
+                    self.blind_wait = None;
+                }
                 Ok(()) => {}
                 Err(Error::Statement(failure)) => {
                     let failure = Box::pin(self.confirmed(failure)).await?;
@@ -235,7 +240,7 @@ impl<'a> Connection<'a> {
     }
 
     fn end_batch(&mut self) {
-        self.is_admitted = false;
+        (self.is_admitted, self.blind_wait) = (false, None);
         self.turn.set(None);
         self.session.note_answered();
         self.session.note_batch_ended();
@@ -324,6 +329,7 @@ impl<'a> Connection<'a> {
         self.session.note_error(&error);
         self.progress.query = None;
         self.progress.has_failed = true;
+        self.blind_wait = None;
     }
 
     fn say_ready(&mut self) {

@@ -54,9 +54,14 @@ impl Connection<'_> {
         let Some(gathered) = self.gather_all(self.window.0) else {
             return Ok(false);
         };
+        self.time_spent = self.time_spent_blind();
+        let began = (self.session.statement_timeout()).map(|_| self.service.host.now());
         let (pipeline, count, end) = match self.make_ready(gathered, mark).await {
             Ok(Some(gathered)) => gathered,
-            Ok(None) => return Ok(false),
+            Ok(None) => {
+                began.inspect(|it| self.note_blind_wait(*it));
+                return Ok(false);
+            }
             Err(error) => {
                 self.output.rewind(mark);
                 let Error::Statement(failure) = error else {
@@ -69,7 +74,24 @@ impl Connection<'_> {
             }
         };
         let unnamed = end.unnamed_statement.clone();
-        match self.session.commit_pipeline(pipeline, unnamed).await {
+        let outcome = self.session.commit_pipeline(pipeline, unnamed).await;
+        match (&outcome, began) {
+            (PipelineOutcome::Refused | PipelineOutcome::Failed, Some(began)) => {
+                self.note_blind_wait(began);
+            }
+            _ => self.blind_wait = None,
+        }
+        self.conclude_pipeline(outcome, (count, end), mark).await
+    }
+
+    /// For `count` transactions whose answers follow `mark`. Returns false if the first must take the plain path.
+    async fn conclude_pipeline(
+        &mut self,
+        outcome: PipelineOutcome,
+        (count, end): (usize, Position),
+        mark: Mark,
+    ) -> Result<bool, Error> {
+        match outcome {
             PipelineOutcome::Committed(echoes) => {
                 self.window = self.window.after_a_commit_of(count);
                 self.skip_to(end);

@@ -38,6 +38,22 @@ pub struct Attempt {
 /// Where a step is in its batch: the bytes that follow, and its number in a simple query.
 pub type Place = (usize, Option<usize>);
 
+/// How long the running transaction has waited in vain to commit blind.
+///
+/// All of its statements were sent then, and the first that has to wait when they are run in turn is the
+/// one that held it up. So this counts against each one's timeout, less whatever time has passed since.
+#[derive(Clone, Copy)]
+pub struct BlindWait {
+    length: Duration,
+    ended: Instant,
+}
+
+impl BlindWait {
+    fn charge_at(self, now: Instant) -> Duration {
+        self.length.saturating_sub(now - self.ended)
+    }
+}
+
 struct Start {
     session: engine::Checkpoint,
     progress: Progress,
@@ -67,7 +83,19 @@ impl Connection<'_> {
         let timeout = self.session.statement_timeout();
         attempt.step = timeout.map(|_| (self.progress.place(), self.service.host.now()));
         let spent = (attempt.step).and_then(|(place, _)| attempt.failed_steps.get(&place));
-        self.time_spent = spent.copied().unwrap_or_default();
+        self.time_spent = spent.copied().unwrap_or_default() + self.time_spent_blind();
+    }
+
+    pub(super) fn time_spent_blind(&self) -> Duration {
+        (self.blind_wait).map_or(Duration::ZERO, |it| it.charge_at(self.service.host.now()))
+    }
+
+    /// For a try at a blind commit that has left no trace.
+    pub(super) fn note_blind_wait(&mut self, began: Instant) {
+        let ended = self.service.host.now();
+        let earlier = (self.blind_wait).map_or(Duration::ZERO, |it| it.charge_at(began));
+        let length = earlier + (ended - began);
+        self.blind_wait = Some(BlindWait { length, ended });
     }
 
     /// The running statement's timeout. To its client, all of its runs are one.
@@ -140,6 +168,9 @@ impl Connection<'_> {
         let start = attempt.start.take();
         let start = start.expect("provisional answers never outlast their batch");
         attempt.deadline = start.deadline;
+        if let Some(began) = self.session.start_of_failed_blind_commit() {
+            self.note_blind_wait(began);
+        }
         self.go_back(start, Cause::Interrupted);
         if self.seat.is_cancelled() {
             self.session.forgo_blindness();

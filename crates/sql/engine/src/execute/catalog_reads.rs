@@ -13,7 +13,7 @@ use std::rc::Rc;
 use catalog::Catalog;
 use pg_catalog::{Mirror, Need, Observed, Rows, Source};
 use planner::System;
-use types::{Inquiry, Service, SqlError, Value, row};
+use types::{Inquiry, Service, SqlError, Statistic, Value, row};
 
 use super::{Context, Row, Services};
 use crate::Failure;
@@ -133,7 +133,7 @@ impl Context<'_> {
 
 fn is_answered_alike(service: Service, operands: &[Value], both: [Services<'_>; 2]) -> bool {
     let ask = |it: &dyn Fn(&Mirror) -> Result<Value, SqlError>| both.map(|side| it(&side.mirror()));
-    let [then, now] = match service {
+    let answers = match service {
         Service::Reference(ty) => {
             ask(&|it| it.reference(ty, operands.first().unwrap_or(&Value::Null)))
         }
@@ -146,7 +146,20 @@ fn is_answered_alike(service: Service, operands: &[Value], both: [Services<'_>; 
         }
         Service::Catalog(inquiry) => ask(&|it| it.answer(inquiry, operands)),
         Service::User | Service::SessionUser => both.map(|it| Ok(it.user_name(service))),
+        // The counts are of the present already, so only what is counted could differ.
+        Service::Statistics(
+            size @ (Statistic::RelationSize | Statistic::IndexesSize | Statistic::TotalSize),
+        ) => {
+            return are_alike(both.map(|it| it.stores_to_measure(size, operands)));
+        }
+        Service::Statistics(Statistic::DatabaseSize) => {
+            return are_alike(both.map(|it| it.database_to_measure(&operands[0], it.catalog)));
+        }
         _ => return false,
     };
+    are_alike(answers)
+}
+
+fn are_alike<T: PartialEq>([then, now]: [Result<T, SqlError>; 2]) -> bool {
     then.map_err(|it| it.state) == now.map_err(|it| it.state)
 }

@@ -275,18 +275,44 @@ impl Context<'_> {
         bytes.cast_signed().into()
     }
 
-    /// A primary key takes no room of its own, since rows are stored in its order.
     async fn relation_size(
         &self,
         statistic: Statistic,
         operands: &[Value],
     ) -> Result<Value, Failure> {
-        let Some(relation) =
-            super::oid_named(&operands[0]).and_then(|it| self.run.catalog.relation(it))
-        else {
-            let is_built_in =
-                super::oid_named(&operands[0]).is_some_and(pg_catalog::Relation::exists);
-            return Ok(is_built_in.then_some(0).into());
+        Ok(
+            match self.services().stores_to_measure(statistic, operands)? {
+                Some(stores) if stores.is_empty() => 0.into(),
+                Some(stores) => self.size_of(stores).await,
+                None => Value::Null,
+            },
+        )
+    }
+
+    async fn database_size(&self, named: &Value) -> Result<Value, Failure> {
+        let Some(database) = self.services().database_to_measure(named, &self.judge())? else {
+            return Ok(Value::Null);
+        };
+        let (catalog, _) = self.executor.catalogs.latest(database).await?;
+        Ok(self
+            .size_of(BTreeSet::from_iter(
+                catalog.tables().flat_map(|it| stores_of(it)),
+            ))
+            .await)
+    }
+}
+
+impl super::Services<'_> {
+    /// What makes up the size of a relation, if there is such a one. A primary key takes no room of its
+    /// own, since rows are stored in its order.
+    pub(in crate::execute) fn stores_to_measure(
+        &self,
+        statistic: Statistic,
+        operands: &[Value],
+    ) -> Result<Option<Vec<TableId>>, SqlError> {
+        let oid = super::oid_named(&operands[0]);
+        let Some(relation) = oid.and_then(|it| self.catalog.relation(it)) else {
+            return Ok(oid.is_some_and(pg_catalog::Relation::exists).then(Vec::new));
         };
         let (own, indexes) = match relation {
             Relation::Table(table) => (Some(table.id), Vec::from_iter(stores_of(table).skip(1))),
@@ -300,13 +326,17 @@ impl Context<'_> {
             (Statistic::IndexesSize, _) => indexes,
             (_, None) => own.into_iter().chain(indexes).collect(),
             (_, Some("fsm" | "vm" | "init")) => Vec::new(),
-            (_, Some(_)) => return Err(SqlError::invalid_parameter("invalid fork name").into()),
+            (_, Some(_)) => return Err(SqlError::invalid_parameter("invalid fork name")),
         };
-        Ok(self.size_of(stores).await)
+        Ok(Some(stores))
     }
 
-    async fn database_size(&self, named: &Value) -> Result<Value, Failure> {
-        let judge = self.judge();
+    /// Fails unless the role may ask for its size.
+    pub(in crate::execute) fn database_to_measure(
+        &self,
+        named: &Value,
+        judge: &Catalog,
+    ) -> Result<Option<Oid>, SqlError> {
         let database = match named.as_text() {
             Some(name) => Some(judge.cluster().database_named(name).ok_or_else(|| {
                 SqlError::new(
@@ -319,18 +349,13 @@ impl Context<'_> {
                 .and_then(|oid| judge.cluster().database(Oid(oid as u32))),
         };
         let Some(database) = database.and_then(|it| judge.object(it.oid)) else {
-            return Ok(Value::Null);
+            return Ok(None);
         };
-        let rights = judge.rights(self.services().current_role());
+        let rights = judge.rights(self.current_role());
         if !rights.acts_as(Role::READ_ALL_STATS) {
             rights.require(Privileges::CONNECT, &database, Extent::Whole)?;
         }
-        let (catalog, _) = self.executor.catalogs.latest(database.oid()).await?;
-        Ok(self
-            .size_of(BTreeSet::from_iter(
-                catalog.tables().flat_map(|it| stores_of(it)),
-            ))
-            .await)
+        Ok(Some(database.oid()))
     }
 }
 

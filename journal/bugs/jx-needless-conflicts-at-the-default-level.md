@@ -19,9 +19,11 @@ A writer failed after waiting for an `ADD COLUMN` that rewrote its table. Postgr
 
 It is the same read refresh as before, so no step of the protocol is new. A writer whose table has been rewritten tries that refresh too.
 
-**What is left.** A statement that has changed a row already, a cursor, a statement inside a function, and a transaction whose reads take over 16 KiB to list.
-Also one that reads a table during a rewrite or another's `LOCK`, and then writes. A named level still gets `40001` beside a rewrite, where PostgreSQL shows it an empty table.
+At first a transaction whose reads took over 16 KiB to list had no retries, since each statement copied that list. Read sets now share their memory with their copies, and there is no such bound.
 
-**Test.** The last four of `testing/sim/tests/waits/default_level.rs`, with the planted `forget-earlier-statements-reads`. What is left is `./dev known-bugs needless_conflicts`.
+**What is left.** A statement that has changed a row already, a cursor, and a statement inside a function.
+One that reads a table during a rewrite or another's `LOCK` has [its own file](reader-during-a-lock-or-a-rewrite.md). A named level still gets `40001` beside a rewrite, where PostgreSQL shows it an empty table.
 
-**Cost.** Such a statement copies its transaction's read set, and its result is held back until it ends or grows large. A run that is repeated calls its volatile functions again.
+**Test.** `testing/sim/tests/waits/default_level.rs`, with the planted `forget-earlier-statements-reads`. What is left is `./dev known-bugs needless_conflicts`.
+
+**Cost.** Such a statement's result is held back until it ends or grows large. A run that is repeated calls its volatile functions again.

@@ -55,6 +55,7 @@ impl Session {
         if self.session_state.variables.named_isolation().is_none() {
             transaction.fence_reads();
         }
+        self.session_state.has_read_clock.set(false);
         transaction.join(&self.session_state.locks);
         (0..self.state.savepoints.len()).for_each(|_| transaction.set_savepoint());
         self.transaction.insert(transaction)
@@ -162,7 +163,9 @@ impl SessionState {
         catalogs: &Catalogs,
         txn: &mut Transaction,
     ) -> Result<(), Failure> {
-        (catalogs.refresh_across_epochs(self.database_oid, &self.draft, txn)).await
+        (catalogs.refresh_across_epochs(self.database_oid, &self.draft, txn))
+            .await
+            .map(drop)
     }
 }
 

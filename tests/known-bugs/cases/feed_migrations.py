@@ -11,7 +11,8 @@ NEXT_ID = "ALTER TABLE T ALTER id TYPE bigint [USING id + 1]"
 NEXT_CODE = "ALTER TABLE T ALTER code TYPE bigint [USING code + 1]"
 DATES = "ALTER TABLE T ALTER code TYPE date USING date '2020-01-01' + code"
 DROP_KEY, NEW_KEY = "ALTER TABLE T DROP CONSTRAINT T_pkey", "ALTER TABLE T ADD PRIMARY KEY (code)"
-KEYED, LOOSE = "PRIMARY KEY", "NOT NULL"
+# The last two are sent as FULL.
+KEYED, WHOLE, LOOSE = "PRIMARY KEY", "NOT NULL PRIMARY KEY", "NOT NULL"
 
 
 def spelled(steps, table, has_using=True):
@@ -24,7 +25,7 @@ def migrate(db, *migrations, has_using=True, skips="^$"):
     tables = {f"t{n}": it for n, it in enumerate(migrations)}
     schema = "; ".join(
         f"CREATE TABLE {name} (id int {key}, code int NOT NULL, amount int, note text)"
-        + f"; ALTER TABLE {name} REPLICA IDENTITY FULL" * (key == LOOSE)
+        + f"; ALTER TABLE {name} REPLICA IDENTITY FULL" * key.startswith(LOOSE)
         for name, (key, *_) in tables.items()
     )
     with subscribed(db, schema, "SELECT", copies=False) as (source, copy):
@@ -115,9 +116,13 @@ def a_rewrite_is_sent_with_a_column_that_is_no_longer_generated(db):
 
 @case("wrong", control=False)
 def a_column_may_be_generated_once_after_a_write_by_rewritten_keys(db):
-    """Open: the new keys are sent before the write, without that column."""
+    """The new keys are sent before the write, without that column."""
     add, drop = "ALTER TABLE T ADD g bigint GENERATED ALWAYS AS (amount * 2) STORED", "ALTER TABLE T ALTER g DROP EXPRESSION"
-    migrate(db, [KEYED, NEXT_ID, "DELETE FROM T WHERE code = 3", add, drop], has_using=False, skips="^DELETE")
+    function = "CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN RETURN $1 * 2; END $$"
+    first, second = (f"DELETE FROM T WHERE code = {n}" for n in [3, 5])
+    called = [KEYED, function, NEXT_ID, first, add.replace("amount * 2", "twice(amount)"), drop]
+    others = [KEYED, NEXT_ID, first, add, drop], [KEYED, NEXT_ID, first, add, second, drop], [WHOLE, CENTS, first, add, second, drop]
+    migrate(db, called, *others, has_using=False, skips="^DELETE")
 
 
 @case("wrong", control=False)
@@ -152,8 +157,37 @@ def a_later_rule_keeps_no_unique_value_from_being_freed(db):
 
 @case("hang")
 def a_copy_may_require_what_a_write_filled_after_a_rewrite_of_unique_values(db):
-    """Open: a copy that left out the USING needs those rows before the write, and this one refuses them."""
-    migrate(db, [CODED, NEXT_CODE, *FILL])
+    """A copy that left out the USING needs those rows before the write, and this one refuses them as they were then."""
+    migrate(db, [CODED, NEXT_CODE, *FILL], *BACKFILLS, *PURGES, [LOOSE, CENTS, *FILL, NEW_KEY])
+
+
+HALVES = "ALTER TABLE T ALTER amount TYPE bigint [USING amount / 2]"
+VOID = "ALTER TABLE T ALTER code DROP NOT NULL, ALTER code TYPE bigint [USING nullif(code - 1, 0)]"
+FIRSTS = [[CODED, it] for it in [NEXT_CODE, REVERSE, NEXT_ID]] + [[WHOLE, CENTS], [WHOLE, NEXT_ID], [f"{LOOSE} {CODED}", REVERSE]]
+FILLS = [
+    FILL,
+    ["UPDATE T SET amount = 3 WHERE amount > 3", "ALTER TABLE T ADD CHECK (amount <= 3)"],
+    ["UPDATE T SET note = ''", "ALTER TABLE T ADD CHECK (note IS NOT NULL) NOT VALID"],
+    ["ALTER TABLE T ADD unit text", "UPDATE T SET note = '', unit = 'EUR'", "ALTER TABLE T ALTER note SET NOT NULL"],
+]
+BACKFILLS = [[*first, *fill] for first in FIRSTS for fill in FILLS] + [
+    [CODED, VOID, "UPDATE T SET code = 50 WHERE code IS NULL", "ALTER TABLE T ALTER code SET NOT NULL"],
+    [WHOLE, HALVES, "UPDATE T SET amount = -id", "ALTER TABLE T ADD UNIQUE (amount)"],
+]
+PURGES = [[WHOLE, CENTS, "DELETE FROM T WHERE amount > 400", "ALTER TABLE T ADD CHECK (amount <= 400)"]]
+
+
+@case("hang", control=False, seconds=90)
+def a_copy_that_left_out_the_using_may_require_what_a_write_filled(db):
+    """It has filled its own rows, so as to add the rule."""
+    migrate(db, *BACKFILLS, *PURGES, has_using=False)
+
+
+@case("wrong", control=False, seconds=90)
+def a_copy_that_left_out_the_using_may_add_its_rules_afterwards(db):
+    """The last has no key, so it finds a row only by the values that it was sent."""
+    keyless = ([LOOSE, CENTS, *it, NEW_KEY] for it in FILLS)
+    migrate(db, *BACKFILLS, *PURGES, *keyless, has_using=False, skips="^UPDATE|^DELETE|SET NOT|CHECK|UNIQUE|KEY")
 
 
 @case("hang", control=False)
@@ -165,9 +199,17 @@ def a_copy_that_left_out_the_using_follows_a_write_before_a_new_unique_index(db)
 
 @case("hang")
 def a_write_by_rewritten_keys_may_precede_a_change_of_type_by_a_function(db):
-    """Open: the new keys must come before the write, and a feed cannot call the function on those rows."""
+    """The new keys must come before the write, and a feed cannot call the function on those rows."""
     function = "CREATE FUNCTION day(int) RETURNS date LANGUAGE plpgsql AS $$ BEGIN RETURN date '2020-01-01' + $1; END $$"
-    migrate(db, [KEYED, function, NEXT_ID, "DELETE FROM T WHERE code = 3", "ALTER TABLE T ALTER code TYPE date USING day(code)"])
+    steps = "DELETE FROM T WHERE code = 3", "ALTER TABLE T ALTER code TYPE date USING day(code::int)"
+    migrate(db, [KEYED, function, NEXT_ID, *steps], [CODED, NEXT_CODE, *steps], [CODED, REVERSE, *steps])
+
+
+@case("hang")
+def a_write_may_mend_the_text_that_a_later_type_cannot_read(db):
+    """The cast of a text to a date needs a session."""
+    first = f"{NEXT_CODE}, ALTER note TYPE text USING 'unknown'"
+    migrate(db, [CODED, first, "UPDATE T SET note = '2020-01-01'", "ALTER TABLE T ALTER note TYPE date USING note::date"])
 
 
 @case("wrong", control=False, seconds=90)

@@ -29,6 +29,7 @@ pub mod lsn;
 mod net;
 mod options;
 mod output;
+mod overtaken;
 mod pgoutput;
 mod published;
 mod redefinition;

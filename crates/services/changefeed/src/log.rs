@@ -10,6 +10,7 @@ use changes::Change;
 use types::SqlError;
 
 use crate::format::{Record, RecordReader, Retyping, damaged};
+use crate::overtaken::LaterWrites;
 
 #[derive(Default)]
 pub struct Log {
@@ -23,13 +24,21 @@ pub struct Log {
     pub kept: Option<Vec<Record>>,
     /// The rows that it names only by their keys.
     pub named: HashMap<Key, NamedRow>,
-    /// How many accounts of each [series of rewrites](Record::Rewrites) have yet to be replayed.
-    pub accounts: BTreeMap<TableId, usize>,
+    pub series: BTreeMap<TableId, Series>,
     /// Those that have yet to be replayed.
     pub retypings: VecDeque<Retyping>,
     tables: BTreeSet<Oid>,
     reader: RecordReader,
     room_bytes: usize,
+}
+
+/// A [series of rewrites](Record::Rewrites).
+pub struct Series {
+    table: Oid,
+    /// How many accounts of it have yet to be replayed.
+    pub accounts: usize,
+    /// Those after the last.
+    pub writes: LaterWrites,
 }
 
 #[derive(Default)]
@@ -66,15 +75,29 @@ impl Log {
                 Record::Stored { key, .. } | Record::Addition { key, .. } => {
                     self.named.entry(key.clone()).or_default().uses += 1;
                 }
-                Record::Rewrites { series, .. } => *self.accounts.entry(*series).or_default() += 1,
+                Record::Rewrites { table, series, .. } => self.add_account(*table, *series),
                 Record::Retyping(it) => self.retypings.push_back(it.clone()),
                 _ => {}
+            }
+            for series in self.series.values_mut() {
+                if record.changed_tables().contains(&series.table) {
+                    series.writes.add(&record)?;
+                }
             }
             if let Some(kept) = &mut self.kept {
                 kept.push(record);
             }
         }
         Ok(())
+    }
+
+    fn add_account(&mut self, table: Oid, name: TableId) {
+        let series = Series {
+            table,
+            accounts: self.series.get(&name).map_or(0, |it| it.accounts) + 1,
+            writes: LaterWrites::default(),
+        };
+        self.series.insert(name, series);
     }
 
     pub fn check_whole(&self) -> Result<(), SqlError> {

@@ -168,6 +168,11 @@ impl Relation {
         !self.is_announced.replace(true)
     }
 
+    /// For when the consumer has been told of other columns under the same OID.
+    pub fn announce_again(&self) {
+        self.is_announced.set(false);
+    }
+
     pub fn decode(&self, change: &Change) -> Result<Option<Edit>, SqlError> {
         let decode = |row: Option<&[u8]>| row.map(|it| self.stored.decode(it)).transpose();
         let needs_old = self.identity != ReplicaIdentity::Default
@@ -269,8 +274,12 @@ impl Relation {
             .iter()
             .filter(|it| it.is_key)
             .map(|it| it.position);
-        key.chain(self.unique_positions.clone())
-            .chain(self.filtered_positions())
+        key.chain(self.constraining_positions())
+    }
+
+    /// Those that a row filter reads, or a unique index other than the key by which rows are stored.
+    pub fn constraining_positions(&self) -> impl Iterator<Item = usize> {
+        (self.unique_positions.iter().copied()).chain(self.filtered_positions())
     }
 
     fn filtered_positions(&self) -> Vec<usize> {
@@ -359,6 +368,22 @@ impl Relation {
             relation.know_rows_by_all_columns();
         }
         relation
+    }
+
+    /// This with the types that `last` has, and with each further column of that which `is_added`.
+    pub fn retyped_like(&self, last: &Self, is_added: impl Fn(usize) -> bool) -> Self {
+        let column = |late: &Column| {
+            let own = self.columns.iter().find(|it| it.position == late.position);
+            (own.is_some() || is_added(late.position)).then(|| Column {
+                is_key: own.map_or(self.identity == ReplicaIdentity::Full, |it| it.is_key),
+                ..late.clone()
+            })
+        };
+        Self {
+            columns: last.columns.iter().filter_map(column).collect(),
+            is_announced: Cell::default(),
+            ..self.clone()
+        }
     }
 
     fn know_rows_by_all_columns(&mut self) {

@@ -84,15 +84,10 @@ impl<'r, 'a> Replay<'r, 'a> {
                 part,
             } => {
                 if let Some(relation) = self.relation(table).await? {
-                    self.give_row(&relation, old, new, part)?;
+                    self.give_row(&relation, old, new, part).await?;
                 }
             }
-            Record::Stored { table, key } => {
-                if let Some(relation) = self.relation(table).await? {
-                    let (new, old) = (self.last_row(&key).await?, self.take_old_row(&key).await?);
-                    self.give_row(&relation, Some(old), new, Part::Whole)?;
-                }
-            }
+            Record::Stored { table, key } => self.give_stored(table, &key).await?,
             Record::Addition {
                 table,
                 key,
@@ -102,7 +97,8 @@ impl<'r, 'a> Replay<'r, 'a> {
                 if let Some(relation) = self.relation(table).await? {
                     let old = self.take_old_row(&key).await?;
                     let new = mutation.apply(&old, &parameters)?;
-                    self.give_row(&relation, Some(old), new, Part::Whole)?;
+                    self.give_row(&relation, Some(old), new, Part::Whole)
+                        .await?;
                 }
             }
             Record::Definition {
@@ -135,6 +131,14 @@ impl<'r, 'a> Replay<'r, 'a> {
         Ok(())
     }
 
+    async fn give_stored(&mut self, table: Oid, key: &Key) -> Result<(), TxnError> {
+        let Some(relation) = self.relation(table).await? else {
+            return Ok(());
+        };
+        let (new, old) = (self.last_row(key).await?, self.take_old_row(key).await?);
+        self.give_row(&relation, Some(old), new, Part::Whole).await
+    }
+
     async fn truncate(
         &mut self,
         tables: Vec<Oid>,
@@ -156,11 +160,12 @@ impl<'r, 'a> Replay<'r, 'a> {
         has_new_key: bool,
     ) -> Result<(), TxnError> {
         self.rewritten = None;
-        let left = (self.log.accounts.get_mut(&series)).expect("the log has been read through");
-        *left -= 1;
-        if *left > 0 {
+        let series = (self.log.series.get_mut(&series)).expect("the log has been read through");
+        series.accounts -= 1;
+        if series.accounts > 0 {
             return Ok(());
         }
+        let writes = series.writes.clone();
         let Some(relation) = self.relation(table).await? else {
             return Ok(());
         };
@@ -169,18 +174,24 @@ impl<'r, 'a> Replay<'r, 'a> {
             none => none.insert(Box::pin(self.subscription.published_at(self.commit)).await?),
         };
         let later = self.log.retypings.iter().filter(|it| it.table == table);
-        self.rewritten = (last.relation(table)?)
-            .map(|last| Rewritten::new([&relation, &last], later.cloned().collect(), has_new_key));
+        self.rewritten = (last.relation(table)?).map(|last| {
+            Rewritten::new(
+                [&relation, &last],
+                later.cloned().collect(),
+                &writes,
+                has_new_key,
+            )
+        });
         Ok(())
     }
 
-    fn give_row(
+    async fn give_row(
         &mut self,
         relation: &Relation,
         old: Option<Bytes>,
         stored: Option<Bytes>,
         part: Part,
-    ) -> Result<(), SqlError> {
+    ) -> Result<(), TxnError> {
         let decode = |row: Option<&[u8]>| row.map(|it| relation.stored.decode(it)).transpose();
         let (old, new) = (decode(old.as_deref())?, decode(stored.as_deref())?);
         if let Some(new) = new.as_ref().filter(|_| !self.log.named.is_empty())
@@ -192,7 +203,8 @@ impl<'r, 'a> Replay<'r, 'a> {
             (Part::Whole, _) => relation.edit(old, new)?,
             (Part::Departure | Part::Arrival, _) => self.half(relation, [old, new], part)?,
             (_, Some(rewritten)) => {
-                return rewritten.give([old, new], part, self.output);
+                let commit = (self.subscription, self.commit);
+                return Box::pin(rewritten.give([old, new], part, commit, self.output)).await;
             }
             _ => None,
         };

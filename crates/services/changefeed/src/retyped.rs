@@ -48,6 +48,11 @@ impl Retyped {
         self.known[position]
     }
 
+    /// Whether no step has a `USING` for this column, so that its converted values are the table's own.
+    pub fn is_only_cast(&self, position: usize) -> bool {
+        self.steps.iter().all(|it| it.values[position].len() == 1)
+    }
+
     /// A value that cannot be converted becomes null. A later write must have changed it, or its row.
     pub fn convert(&self, mut own: Row) -> Row {
         let width = own.len();

@@ -6,27 +6,39 @@
 use std::rc::Rc;
 use std::slice::from_ref;
 
-use catalog::{ReplicaIdentity, Rule, Table};
-use types::{Expr, SqlError, Value};
+use base::Timestamp;
+use catalog::ReplicaIdentity;
+use coordinator::TxnError;
+use types::{SqlError, Value};
 
 use crate::audience::Replacing;
 use crate::output::Output;
+use crate::overtaken::{Fate, LastRows, LastRules, LaterWrites};
+use crate::published::Subscription;
 use crate::relation::{Edit, Relation};
 use crate::retyped::Retyped;
 use crate::{OldRows, Part, Retyping, TruncateOptions};
 
 type Row = Vec<Value>;
+/// Where to read the rows that a commit leaves.
+type Commit<'a> = (&'a Subscription<'a>, Timestamp);
 
 pub struct Rewritten {
     relation: Rc<Relation>,
     retyped: Retyped,
-    /// The columns that the commit leaves `NOT NULL`, and the checks that it leaves, as far as those read what is given.
-    required: Vec<usize>,
-    checks: Vec<Expr>,
-    /// Is set if the next update is from spare values that those refuse, or else to them.
-    leaves_a_refused_spare: Option<bool>,
+    rules: LastRules,
+    last_rows: Option<LastRows>,
+    /// Is set if the next update is to or from spare values.
+    spare: Option<Spare>,
     /// Is set while its rows are being replaced, unless nothing is said of that.
     replaced: Option<Replaced>,
+}
+
+#[derive(Clone, Copy)]
+struct Spare {
+    /// Otherwise the update takes them.
+    is_left: bool,
+    is_refused: bool,
 }
 
 struct Replaced {
@@ -38,31 +50,25 @@ struct Replaced {
 
 impl Rewritten {
     /// `last` is as of the commit, and `later` has the table's rewrites until then.
-    pub fn new([relation, last]: [&Relation; 2], later: Vec<Retyping>, has_new_key: bool) -> Self {
-        let table: &Table = &last.stored;
-        let missing = table.columns.iter().map(|it| it.missing.clone().into());
+    pub fn new(
+        [relation, last]: [&Relation; 2],
+        later: Vec<Retyping>,
+        writes: &LaterWrites,
+        has_new_key: bool,
+    ) -> Self {
+        let missing = last
+            .stored
+            .columns
+            .iter()
+            .map(|it| it.missing.clone().into());
         let retyped = Retyped::new(relation.stored.columns.len(), later, missing.collect());
-        let is_redefined =
-            relation.stored.row_rules != table.row_rules || relation.stored.id != table.id;
         let relation = relation.shaped_like(last, |at| retyped.knows(at), has_new_key);
-        let is_given = |at: usize| {
-            is_redefined && retyped.knows(at) && relation.columns.iter().any(|it| it.position == at)
-        };
-        let checks = table.constraints.iter().filter_map(|it| match &it.rule {
-            Rule::Check(condition) if it.is_validated && condition.is_pure() => {
-                let mut can_be_judged = true;
-                condition.each_column(&mut |at| can_be_judged &= is_given(at));
-                can_be_judged.then(|| condition.unmarked())
-            }
-            _ => None,
-        });
-        let required = table.row_rules.not_null.iter().map(|it| it.column);
         Self {
-            required: required.filter(|at| is_given(*at)).collect(),
-            checks: checks.collect(),
+            rules: LastRules::new(&relation, &last.stored, &retyped, writes),
+            last_rows: LastRows::new([&relation, last], &retyped, writes, has_new_key),
             relation: Rc::new(relation),
             retyped,
-            leaves_a_refused_spare: None,
+            spare: None,
             replaced: None,
         }
     }
@@ -87,22 +93,25 @@ impl Rewritten {
         });
     }
 
-    pub fn give(
+    pub async fn give(
         &mut self,
         rows: [Option<Row>; 2],
         part: Part,
+        commit: Commit<'_>,
         output: &mut Output,
-    ) -> Result<(), SqlError> {
+    ) -> Result<(), TxnError> {
         let [old, new] = rows.map(|row| row.map(|it| self.retyped.convert(it)));
         let relation = &*self.relation;
         let edit = match part {
             Part::Unconverted | Part::Replacement => {
-                return self.give_replaced([old, new], part, output);
+                return self.give_replaced([old, new], part, commit, output).await;
             }
             Part::Spare => {
-                let is_refused = old.iter().chain(&new).any(|it| self.refuses(it));
-                self.leaves_a_refused_spare =
-                    (is_refused && relation.mirrors_rows()).then_some(old.is_some());
+                let is_refused = old.iter().chain(&new).any(|it| self.refuses_spare(it));
+                self.spare = Some(Spare {
+                    is_left: old.is_some(),
+                    is_refused: is_refused && relation.mirrors_rows(),
+                });
                 return Ok(());
             }
             // No rewrite changes a column that a publication lists.
@@ -116,17 +125,58 @@ impl Rewritten {
             Part::Conversion => relation.edit(old, new)?.filter(|it| relation.shows(it)),
             _ => relation.edit(old, new)?,
         };
-        match (self.leaves_a_refused_spare.take(), edit) {
-            (Some(false), Some(Edit::Update(Some(old), _))) => {
-                output.edit(relation, &Edit::Delete(old))
+        let spare = self.spare.take();
+        let leaves_spare = spare.is_some_and(|it| it.is_left);
+        let edit = match edit {
+            Some(Edit::Update(Some(old), new)) if spare.is_some_and(|it| it.is_refused) => {
+                if leaves_spare {
+                    self.send(&Edit::Delete(new.clone()), output);
+                    Edit::Insert(new)
+                } else {
+                    Edit::Delete(old)
+                }
             }
-            (Some(true), Some(Edit::Update(_, new))) => {
-                output.edit(relation, &Edit::Delete(new.clone()));
-                output.edit(relation, &Edit::Insert(new));
+            Some(edit) if !self.is_overtaken(&edit) => edit,
+            _ => return Ok(()),
+        };
+        self.send_mended(edit, leaves_spare, commit, output).await
+    }
+
+    fn send(&self, edit: &Edit, output: &mut Output) {
+        output.edit(&self.relation, edit);
+        (self.last_rows.iter()).for_each(|it| it.relation.announce_again());
+    }
+
+    async fn send_mended(
+        &self,
+        edit: Edit,
+        leaves_spare: bool,
+        commit: Commit<'_>,
+        output: &mut Output,
+    ) -> Result<(), TxnError> {
+        let (Some(last_rows), Edit::Insert(new) | Edit::Update(_, new)) = (&self.last_rows, &edit)
+        else {
+            self.send(&edit, output);
+            return Ok(());
+        };
+        let edit = match (last_rows.fate_of(new, &self.rules, commit).await?, edit) {
+            (Fate::AsLogged, edit) => {
+                self.send(&edit, output);
+                return Ok(());
             }
-            (_, Some(edit)) if !self.is_overtaken(&edit) => output.edit(relation, &edit),
-            _ => {}
-        }
+            (Fate::Deleted, Edit::Update(Some(old), _)) => Edit::Delete(old),
+            (Fate::Deleted, _) => return Ok(()),
+            (Fate::Mended(new), Edit::Update(Some(old), _)) if leaves_spare => {
+                match last_rows.fate_of(&old, &self.rules, commit).await? {
+                    Fate::Mended(old) => Edit::Update(Some(old), new),
+                    _ => Edit::Update(Some(old), new),
+                }
+            }
+            (Fate::Mended(new), Edit::Update(old, _)) => Edit::Update(old, new),
+            (Fate::Mended(new), _) => Edit::Insert(new),
+        };
+        output.edit(&last_rows.relation, &edit);
+        self.relation.announce_again();
         Ok(())
     }
 
@@ -135,22 +185,27 @@ impl Rewritten {
     fn is_overtaken(&self, edit: &Edit) -> bool {
         let relation = &self.relation;
         matches!(edit, Edit::Update(Some(old), new)
-            if self.refuses(new) && relation.keeps_key(old, new))
+            if !self.rules.broken_by(new).is_empty() && relation.keeps_key(old, new))
             && relation.identity != ReplicaIdentity::Full
             && !relation.may_collide(edit)
     }
 
-    fn refuses(&self, row: &Row) -> bool {
-        let fails = |it: &Expr| it.evaluate(row, &[]) == Ok(false.into());
-        self.required.iter().any(|at| row[*at].is_null()) || self.checks.iter().any(fails)
+    /// Whether a row cannot wait at these values, even once its other columns are mended.
+    fn refuses_spare(&self, row: &Row) -> bool {
+        let faults = &self.rules.broken_by(row) | &self.rules.unreadable_in(row);
+        match self.last_rows {
+            Some(_) => (self.relation.constraining_positions()).any(|at| faults.contains(&at)),
+            None => !faults.is_empty(),
+        }
     }
 
-    fn give_replaced(
+    async fn give_replaced(
         &self,
         [old, new]: [Option<Row>; 2],
         part: Part,
+        commit: Commit<'_>,
         output: &mut Output,
-    ) -> Result<(), SqlError> {
+    ) -> Result<(), TxnError> {
         let Some(Replaced {
             manner,
             before,
@@ -168,11 +223,16 @@ impl Rewritten {
             }
             (Replacing::ByUpdates, _, None) => (before, new.clone(), new),
             (Replacing::RowByRow(form), Part::Unconverted, old) => {
-                return self.give_own_update([old, new], *form, output);
+                return Ok(self.give_own_update([old, new], *form, output)?);
             }
             (Replacing::RowByRow(_), ..) => return Ok(()),
             (_, Part::Unconverted, old) => (before, old, None),
-            (_, _, old) => (&*self.relation, old, new),
+            (_, _, old) => {
+                return match self.relation.edit(old, new)? {
+                    Some(edit) => self.send_mended(edit, false, commit, output).await,
+                    None => Ok(()),
+                };
+            }
         };
         (relation.edit(old, new)?).inspect(|it| output.edit(relation, it));
         Ok(())

@@ -71,7 +71,13 @@ impl<'a, 'c> PlainCopy<'a, 'c> {
                 .note_unlogged_rewrite(to.oid);
             return Ok(None);
         };
-        let earlier = earlier.filter(|it| it.may_be_retold(from, &cx.run.catalog));
+        let is_sent_apart =
+            (earlier.as_ref()).is_some_and(|it| !it.may_be_retold(from, &cx.run.catalog));
+        let earlier = earlier.filter(|_| !is_sent_apart);
+        // A plain copy has generated a new column from values that only those earlier rewrites knew.
+        let restates = is_sent_apart
+            && (to.columns.iter().skip(from.columns.len()))
+                .any(|it| matches!(it.source, Source::Generated(_)));
         let mut copy = Self {
             cx,
             from,
@@ -96,13 +102,13 @@ impl<'a, 'c> PlainCopy<'a, 'c> {
                 unknown: BTreeSet::new(),
                 drawn: BTreeSet::new(),
                 numbered: BTreeSet::new(),
-                restates: false,
+                restates,
                 publishing: Rewrites::publishing_of(to, &cx.run.catalog),
                 told: None,
             }),
         };
         copy.note_definition(to, differences);
-        Ok((copy.earlier.is_some() || !plain.is_empty()).then_some(copy))
+        Ok((copy.earlier.is_some() || !plain.is_empty() || restates).then_some(copy))
     }
 
     fn note_definition(&mut self, to: &Table, differences: TableId) {
@@ -253,7 +259,9 @@ fn retyping(from: &Table, values: &[Expr], plain: &BTreeMap<usize, Plain>) -> Re
             Some(Plain::Cast(cast)) => Some(cast),
             _ => None,
         };
-        let ways = cast.into_iter().chain([value]);
+        // The cast is repeated for a `USING` that needs a session, so that the count still tells of that.
+        let using = Some(value).filter(|it| it.is_pure()).or(cast);
+        let ways = cast.into_iter().chain(using);
         ways.take_while(|it| it.is_pure())
             .map(Expr::unmarked)
             .collect()

@@ -1,7 +1,7 @@
 """A change of publications makes no feed skip a commit, or give one that it should not."""
 
 from feeds import feed, open_feed
-from rig import case, expect
+from rig import case, expect, waiting
 
 ORDERS = "CREATE TABLE orders (id int PRIMARY KEY); INSERT INTO orders VALUES (1); CREATE TABLE other (id int PRIMARY KEY)"
 PUBLISH, DROP, INSERT = "CREATE PUBLICATION books FOR TABLE orders", "DROP PUBLICATION books", "INSERT INTO orders VALUES (2)"
@@ -158,3 +158,28 @@ def a_delete_commits_though_another_table_joins_its_publication(db):
     """Its own table is given as before."""
     outcome = delete_across(db, "insert, delete", "SET TABLE other, orders")
     expect(outcome == ["D"], f"the outcome is {outcome}")
+
+
+@case("wrong")
+def a_logged_table_is_sent_once_beside_large_net_changes(db):
+    """Those take over 4 MiB, so the commit is read again."""
+    admin, loader = followed(db, f"{PUBLISH}; ALTER TABLE other ADD line text"), db.session()
+    loader("BEGIN", "INSERT INTO other SELECT n, repeat('x', 10000) FROM generate_series(1, 500) n", INSERT)
+    added = waiting(admin, "ALTER PUBLICATION books ADD TABLE other")
+    loader("COMMIT")
+    added.result()
+    orders = [new for _, _, new in feed(admin) if len(new) == 1]
+    expect(orders == [("2",)], f"the feed has the orders {orders}")
+
+
+@case("wrong")
+def a_partition_with_full_identity_sends_its_old_rows_under_its_roots_name(db):
+    """The root goes by its key."""
+    run = db.session()
+    run("CREATE TABLE accounts (id int PRIMARY KEY, balance int) PARTITION BY RANGE (id)")
+    run("CREATE TABLE leaf PARTITION OF accounts DEFAULT", "ALTER TABLE leaf REPLICA IDENTITY FULL", "INSERT INTO accounts VALUES (1, 100)")
+    run("CREATE PUBLICATION books FOR TABLE accounts WITH (publish_via_partition_root)")
+    open_feed(run)
+    run("UPDATE accounts SET balance = 70 WHERE id = 1", "DELETE FROM accounts")
+    rows = [old for _, old, _ in feed(run)]
+    expect(rows == [("1", "100"), ("1", "70")], f"the old rows were {rows}")

@@ -163,8 +163,7 @@ impl<'a> Decoder<'a> {
         if let Some(redefinition) = redefinition {
             Box::pin(redefinition.give(&self.source, history, output)).await?;
         }
-        net.give(commit, (&self.source, &self.relations), output)
-            .await?;
+        net.give(commit, &self.source, output).await?;
         let replay = Replay::new(
             (commit, log),
             &self.subscription,

@@ -30,6 +30,8 @@ pub struct NetChanges {
     pub edits: u64,
     /// The tables in which a row has left its key for another.
     pub moved_from: BTreeSet<TableId>,
+    /// The tables whose changes have been surveyed. The commit's others are given in other ways.
+    relations: Relations,
     has_deletes: bool,
     /// Each table's one update that [may collide](Relation::may_collide), or `None` if it has several.
     colliding: BTreeMap<TableId, Option<(Rc<Relation>, Edit)>>,
@@ -64,6 +66,9 @@ impl NetChanges {
         let bytes =
             change.size_bytes() + 2 * relation.stored.columns.len() * size_of::<types::Value>();
         self.room_bytes = self.room_bytes.and_then(|it| it.checked_sub(bytes));
+        self.relations
+            .entry(table)
+            .or_insert_with(|| relation.clone());
         self.edits += 1;
         self.has_deletes |= matches!(edit, Edit::Delete(_));
         if relation.may_collide(&edit) {
@@ -82,29 +87,27 @@ impl NetChanges {
         Ok(())
     }
 
-    /// `relations` are those whose changes were surveyed, from `source`.
+    /// `source` is that from which the changes were surveyed.
     pub async fn give(
         &self,
         commit: Timestamp,
-        (source, relations): (&Source<'_>, &Relations),
+        source: &Source<'_>,
         output: &mut Output,
     ) -> Result<(), SqlError> {
         if self.has_deletes {
-            self.pass(Pass::Deletes, commit, (source, relations), output)
-                .await?;
+            self.pass(Pass::Deletes, commit, source, output).await?;
         }
         for (relation, edit) in self.colliding.values().flatten() {
             output.edit(relation, edit);
         }
-        self.pass(Pass::Rest, commit, (source, relations), output)
-            .await
+        self.pass(Pass::Rest, commit, source, output).await
     }
 
     async fn pass(
         &self,
         pass: Pass,
         commit: Timestamp,
-        (source, relations): (&Source<'_>, &Relations),
+        source: &Source<'_>,
         output: &mut Output,
     ) -> Result<(), SqlError> {
         if self.room_bytes.is_some() {
@@ -115,7 +118,7 @@ impl NetChanges {
         }
         let mut again = source.again(commit);
         while let Some(change) = again.next_of(commit).await? {
-            if let Some(relation) = relations.get(&change.key.table())
+            if let Some(relation) = self.relations.get(&change.key.table())
                 && let Some(edit) = relation.decode(&change)?
                 && !(relation.may_collide(&edit) && self.colliding[&relation.stored.id].is_some())
             {

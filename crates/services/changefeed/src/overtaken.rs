@@ -184,7 +184,9 @@ impl LastRows {
             !keeps_keys || writes.has_deletes && (writes.has_inserts || !had_that_key);
         let is_converted = relation.columns.iter().all(|it| retyped.knows(it.position));
         let is_full = relation.identity == ReplicaIdentity::Full;
-        (!is_full || is_converted && !may_mistake).then_some(())?;
+        if is_full && may_mistake || relation.gives_whole_old_rows() && !is_converted {
+            return None;
+        }
         let updated = &writes.updated - &any_key;
         Some(Self {
             relation: relation.retyped_like(last, |at| is_full && updated.contains(&at)),

@@ -93,7 +93,9 @@ fn put_row(
     out.put_u16(relation.columns.len() as u16);
     for column in &relation.columns {
         let value = &row[column.position];
-        if value.is_null() || (kind == OLD_KEY && !column.is_key) {
+        if value.is_null()
+            || (kind == OLD_KEY && !column.is_key && !relation.gives_whole_old_rows())
+        {
             out.push(b'n');
             continue;
         }

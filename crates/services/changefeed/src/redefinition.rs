@@ -99,9 +99,7 @@ impl Redefinition {
         history: &dyn History,
         output: &mut Output,
     ) -> Result<(), TxnError> {
-        self.last_changes
-            .give(self.commit, (source, &self.retired), output)
-            .await?;
+        self.last_changes.give(self.commit, source, output).await?;
         output.truncate(&self.truncated, TruncateOptions::default());
         for rewrite in &self.rewrites {
             rewrite.give(history, output).await?;

@@ -417,11 +417,16 @@ impl Relation {
         )
     }
 
+    /// As in PostgreSQL, a partition's `FULL` counts even if it is published as an ancestor that has a key.
+    pub fn gives_whole_old_rows(&self) -> bool {
+        [self.identity, self.stored.replica_identity].contains(&ReplicaIdentity::Full)
+    }
+
     /// The old row of an update, if the consumer needs it to find the row.
     pub fn old_identity<'a>(&self, old: Option<&'a [Value]>, new: &[Value]) -> Option<&'a [Value]> {
         let mut key = self.columns.iter().filter(|it| it.is_key);
         old.filter(|old| {
-            self.identity == ReplicaIdentity::Full
+            self.gives_whole_old_rows()
                 || key.any(|it| !old[it.position].is_identical(&new[it.position]))
         })
     }

@@ -31,6 +31,8 @@ PostgreSQL 15 was run beside it. There too the grantor waits for an open `ALTER 
 - To let `LOCK` hold a key of its own, and write its version into the latest definition only as it commits. That is the whole fix. But every gate and every other definition
   must then take both keys, old and new coordinators must exclude each other across finalizing, and a transaction's locked tables would no longer stay as it saw them. It needs a model first.
 
+Even that would not give the bound. A bystander with `TRUNCATE` can hold a real change of the definition open, and a revocation must then wait for it, fail it, or be stored apart from it.
+
 **Test.** `./dev known-bugs a_grantors_revocation`.
 
 **For users.** Have the object's owner or a superuser revoke instead: that evicts anyone. For a membership, `CREATEROLE` is enough.

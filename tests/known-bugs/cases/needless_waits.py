@@ -25,3 +25,11 @@ def a_lock_of_one_partition_holds_up_no_insert_into_its_sibling(db: Database) ->
 def nor_does_it_hold_up_an_insert_whose_rows_come_from_a_query(db: Database) -> None:
     """Its partitions are not known until it runs, so it is admitted for all of them (planner/src/extent.rs)."""
     insert_beside_a_lock(db, "SELECT generate_series(2, 2)")
+
+
+@case("promise")
+def a_lock_waits_for_no_use_of_its_table_that_has_been_rolled_back(db: Database) -> None:
+    user, migration = db.session(0), db.session(1)
+    user("CREATE TABLE t (n int)", "BEGIN", "SAVEPOINT s", "INSERT INTO t VALUES (1)", "ROLLBACK TO s")
+    error = migration.error("SET lock_timeout = '1s'", "BEGIN", "LOCK t")
+    expect(error is None, f"the lock got {error}")

@@ -461,6 +461,11 @@ fn columns_judged(fate: &Fate) -> Option<(&Key, ColumnSet)> {
 }
 
 impl Reader {
+    /// Takes the timestamp of its fence now, which its first read would otherwise do.
+    pub async fn date_fence(&self) -> Result<(), TxnError> {
+        self.snapshot.fence_ahead(&self.shared).await.map(drop)
+    }
+
     /// A transaction that reads as of its fence, if definitions have changed between its snapshot and that.
     pub async fn in_epoch_of_fence(&self) -> Result<Option<Transaction>, TxnError> {
         let ahead = self.snapshot.fence_ahead(&self.shared).await?;

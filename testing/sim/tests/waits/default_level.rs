@@ -643,3 +643,35 @@ fn a_size_after_a_lock_minds_only_the_definitions_that_it_rests_on() {
         });
     }
 }
+
+#[test]
+fn a_cursor_shows_no_commit_that_followed_its_declaration() {
+    let pay = "UPDATE accounts SET balance = balance + 1 WHERE id = 2";
+    let read = &format!("{ADVISE}; SELECT count(*) FROM owners")[..];
+    for query in [
+        "balance FROM accounts WHERE id = 1",
+        "max(balance) FROM accounts WHERE id < 2",
+    ] {
+        for (before, between, answer) in [
+            ("SELECT", read, "0"),
+            (ADVISE, "SELECT", "0"),
+            ("SELECT", pay, "40001"),
+            ("SELECT", &format!("FETCH ALL c; {pay}"), "FETCH 0"),
+        ] {
+            tell_unnamed(async |pair| {
+                (pair.second(&format!(
+                    "BEGIN; {before}; DECLARE c CURSOR FOR SELECT {query}"
+                )))
+                .await;
+                let rival = if answer == "FETCH 0" { pay } else { PAY };
+                pair.first(rival).await;
+                let fetch = format!("{between}; FETCH c");
+                assert_eq!(
+                    pair.second(&fetch).await,
+                    answer,
+                    "{before}; {query}; {fetch}"
+                );
+            });
+        }
+    }
+}

@@ -1,0 +1,23 @@
+"""A cursor shows no commit that followed its opening: journal/bugs/unread-cursor-shows-later-commits.md."""
+
+from rig import Database, case, expect
+
+QUERY = "SELECT n FROM t"
+
+
+def fetch_after_a_lock(db: Database, opening: str) -> None:
+    reader, rival = db.session(0), db.session(1)
+    reader("CREATE TABLE t AS SELECT 0 n", "CREATE TABLE other ()", "BEGIN", opening)
+    rival("UPDATE t SET n = 5")
+    rows = reader("SELECT pg_advisory_xact_lock(1)", "SELECT count(*) FROM other", "FETCH c")
+    expect(rows == [(0,)], f"the cursor gave {rows}")
+
+
+@case("promise")
+def a_declared_cursor_shows_no_later_commit(db: Database) -> None:
+    fetch_after_a_lock(db, f"DECLARE c CURSOR FOR {QUERY}")
+
+
+@case("promise")
+def nor_does_a_cursor_that_a_routine_has_opened(db: Database) -> None:
+    fetch_after_a_lock(db, f"DO $$ DECLARE c refcursor = 'c'; BEGIN OPEN c FOR {QUERY}; END $$")

@@ -41,7 +41,7 @@ No record of clients is held against most promises about operators' commands, se
 ## What is owed
 
 - No new tester has run 888b2515, 38bb3df4, bf600857, 472ded61, a69cb149, 5c24afe1, f077ac90, 81c4f52f or 30d3f29d. In one tester's overloaded run, a split under heavy writes had not ended in 30 s.
-- Not modelled: the oracle's gaps, erasing a lost history's copies, a forwarded join, raising a procedure's transaction to the default level, and moving a slot with a commit.
+- Not modelled: raising a procedure's transaction to the default level, and moving a slot with a commit.
 - [Tests of the simulator that had given way](shuffled-stories.md) are restored, but for two narrow cases there.
 - f3505e95 narrows the search of dumps over a difference that the manual lacks, and c682b0a2 changed what five of its seeds draw.
 - 7812a064 stops a story from spinning. A second reader found it as strict.

@@ -21,6 +21,7 @@ Oracles that go on from old disks give the same versions to other changes, and t
 2. **A node keeps a map that has parted, and opens nothing** (`node/src/saved_map.rs`). The merged map lists that one's fingerprint, which is all that the node waits for.
 3. **No split begins while a shard is away.** The balancer always waited for every shard. So if both histories have used an id, the oracles' had all the rows, and the lost child is not needed.
 4. **A copy that a node finds unwanted as it starts stays until its slots are seen to be served.** That was so for shards that had moved, and now is for children.
+5. **A data node that joins after `init` gets an id that is a hash of its name, address and zone** (`placement/src/map/change.rs`). So [both histories agree on who is who](bugs/data-nodes-joined-in-both-histories.md).
 
 ## Wrong guesses
 
@@ -30,5 +31,5 @@ Oracles that go on from old disks give the same versions to other changes, and t
 ## What remains
 
 - A node that joined in the lost history is refused until a first run of `recover` has merged the maps. If no older node has the lost map, nothing offers it.
-- If the oracles have given such a node's id or name to a new data node, `recover` refuses, and changes nothing. So it does if a child's id was given twice after all, which takes an operator's split while a shard has most of its nodes and no leader.
+- If a new data node has taken such a node's name but not its address, or the reverse, `recover` refuses until the operator has removed the new one. It also refuses, and changes nothing, if a child's id was given twice after all, which takes an operator's split while a shard has most of its nodes and no leader.
 - Where both histories have the same slots, the lost one's copies are [set aside](bugs/recover-erases-a-lost-historys-commits.md). Their changes are in the file of discarded commits, and never in the database.

@@ -407,7 +407,9 @@ async fn apply(
             // One oracle that has lost its disk must not make the cluster look unfounded.
             Err(Setback::NotFounded) => best = best.or(Some(Setback::NotFounded)),
             Err(Setback::NotLeader) => best = Some(Setback::NotLeader),
-            Err(unreachable @ Setback::Unreachable(_)) => {
+            Err(unreachable @ Setback::Unreachable(_))
+                if !base::planted!("await-the-leaders-call") =>
+            {
                 return (apply_through_others(links, oracles, &oracle, join).await)
                     .ok_or(Some(unreachable));
             }

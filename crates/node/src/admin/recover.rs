@@ -120,8 +120,9 @@ pub enum RecoverError {
     Uncharted(ShardId),
     #[error(
         "shard {0} has split or moved in a history that the oracles have lost, and they have since given \
-         the same ids to other shards or nodes\n\
-         hint: keep every folder, and restore a backup"
+         one of its nodes' names or addresses to another node, or one of its ids to another shard\n\
+         hint: keep every folder. If a new node has such a name or address, `ledgerline node remove` it, and run \
+         this again. Otherwise restore a backup"
     )]
     MapsConflict(ShardId),
     #[error(
@@ -466,7 +467,8 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
         if let Judgement::Whole = judgement {
             self.agreed.unproven_after = scene.unproven_after(fence.incarnation());
         }
-        self.whole_at = scene.likely_cut(fence.incarnation());
+        self.whole_at = (scene.likely_cut(fence.incarnation()))
+            .filter(|_| !base::planted!("reclaim-only-by-tombstones"));
         fence.lift(scene.survey, judgement, now.timestamp);
         self.admin.reopen(fence, &scene.lost_groups()).await?;
         Ok(true)

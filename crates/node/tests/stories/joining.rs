@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use node::{NodeState, Refusal, StartError};
 
-use crate::cluster::{A_WHILE, ORACLES, everyone, node, tell};
+use crate::cluster::{A_WHILE, ORACLES, everyone, node, tell, tell_catching};
 
 #[test]
 fn a_whole_cluster_restarts_as_it_was() {
@@ -158,7 +158,7 @@ fn a_node_starts_while_its_link_to_the_maps_leader_is_cut() {
 
 #[test]
 fn a_node_starts_though_only_the_leaders_calls_to_it_are_lost() {
-    tell(async |cluster| {
+    tell_catching(&["await-the-leaders-call"], async |cluster| {
         cluster.found().await;
         let leader = cluster.settled().await.map.leader.unwrap();
         cluster.sim.network().intercept(move |frame| {

@@ -381,7 +381,7 @@ fn a_table_that_was_dropped_before_a_recovery_that_keeps_later_commits_gives_up_
 
 #[test]
 fn so_does_one_whose_table_tombstone_that_recovery_has_lost() {
-    tell(async |cluster| {
+    tell_catching(&["reclaim-only-by-tombstones"], async |cluster| {
         let mut connection = fill(cluster).await;
         lose_two_copies(cluster, ShardId(0), async {
             run(&mut connection, "DROP TABLE t").await;

@@ -163,11 +163,15 @@ async fn admit_newcomers(cluster: &Cluster<'_>) {
     }
 }
 
-/// The newcomers are refused until a first run has put them back on the map.
 async fn recover_with_the_newcomers(cluster: &Cluster<'_>, parting: &Parting) {
     parting.go_on_without(cluster, &NEWCOMERS).await;
     admit_coordinators(cluster).await;
     cluster.start(&parting.whole);
+    recover_in_two_runs(cluster, parting).await;
+}
+
+/// The newcomers are refused until a first run has put them back on the map.
+async fn recover_in_two_runs(cluster: &Cluster<'_>, parting: &Parting) {
     cluster.settled().await;
     let admin = cluster.admin();
     admin.go_back(|it| it.evicted.is_empty()).await.unwrap_err();
@@ -281,19 +285,62 @@ fn so_does_its_child_if_the_other_history_has_given_away_its_id() {
     }
 }
 
-/// An open bug. See journal/two-maps.md.
+async fn lose_a_child_on_newcomers(cluster: &Cluster<'_>) -> Parting {
+    let parting = Parting::begin(cluster).await;
+    admit_newcomers(cluster).await;
+    split(cluster, ShardId(1), NEWCOMERS).await;
+    parting.go_on_without(cluster, &NEWCOMERS).await;
+    parting
+}
+
 #[test]
-#[should_panic(expected = "MapsConflict")]
-fn recover_joins_two_histories_that_gave_one_id_to_different_data_nodes() {
-    tell(async |cluster| {
-        let parting = Parting::begin(cluster).await;
-        admit_newcomers(cluster).await;
-        split(cluster, ShardId(1), NEWCOMERS).await;
-        parting.go_on_without(cluster, &NEWCOMERS).await;
+fn recover_joins_two_histories_though_data_nodes_have_joined_in_both() {
+    tell_catching(&["count-out-a-data-nodes-id"], async |cluster| {
+        let parting = lose_a_child_on_newcomers(cluster).await;
         cluster.start(&["data-10"]);
         cluster.start(&parting.whole);
+        recover_in_two_runs(cluster, &parting).await;
+    });
+}
+
+#[test]
+fn so_it_does_once_those_nodes_have_had_time_to_replace_the_absent() {
+    tell(async |cluster| {
+        let parting = lose_a_child_on_newcomers(cluster).await;
+        cluster.start(&["data-10", "data-11", "data-12", "oracle-4"]);
+        cluster.sim.sleep(5 * A_WHILE).await;
+        cluster.start(&parting.whole);
+        recover_in_two_runs(cluster, &parting).await;
+    });
+}
+
+#[test]
+fn a_lost_historys_node_that_has_joined_again_on_an_empty_folder_is_the_same_node() {
+    tell_catching(&["count-out-a-data-nodes-id"], async |cluster| {
+        let parting = lose_a_child_on_newcomers(cluster).await;
+        cluster.wipe(&NEWCOMERS[2..]);
+        cluster.start(&NEWCOMERS[2..]);
+        cluster.start(&parting.whole);
+        recover_in_two_runs(cluster, &parting).await;
+    });
+}
+
+#[test]
+fn a_node_that_has_taken_only_its_name_can_be_removed_to_let_recover_go_on() {
+    tell(async |cluster| {
+        let parting = lose_a_child_on_newcomers(cluster).await;
+        let mut namesake = cluster.config("data-10");
+        namesake.name = NEWCOMERS[0].into();
+        cluster.launch("data-10", namesake).await.unwrap();
+        cluster.start(&parting.whole);
         cluster.settled().await;
-        cluster.admin().go_back(|_| true).await.unwrap();
+        let admin = cluster.admin();
+        let refused = admin.go_back(|_| true).await.unwrap_err();
+        assert!(refused.to_string().contains("`ledgerline node remove`"));
+        let removal = admin.remove(NEWCOMERS[0], Spread::Keep, |_| {});
+        let removal = cluster.sim.host().timeout(3 * A_WHILE, removal).await;
+        removal.expect("the removal waits").unwrap();
+        recover_in_two_runs(cluster, &parting).await;
     });
 }
 

@@ -3,14 +3,18 @@
 //! A change may be applied long after it was thought of, by a leader that knew less. So each says
 //! what it took for granted, and does nothing if that no longer holds.
 
-use base::{ClusterVersion, KeyId, NodeId, ShardId, SlotRange};
+use base::{ClusterVersion, KeyId, NodeId, ShardId, SlotRange, codec};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     ClusterMap, Establishment, LostMaps, NodeInfo, Profile, Role, ShardInfo, Split, Stage, Standing,
 };
 use crate::MAX_SHARDS;
 use crate::admission::Verdict;
+
+/// How many ids a hash can give. They follow as many that are counted out.
+const HASHED_IDS: u32 = 1 << 30;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Change {
@@ -75,6 +79,8 @@ pub(crate) enum Change {
     Upgrade(ClusterVersion),
     /// Like `Restore`, for a map that has gone on apart from these. It needs cluster version 7.
     Merge(LostMaps),
+    /// Admits a data node under an id that follows from its profile. It needs cluster version 7.
+    AdmitByHash(Profile),
 }
 
 impl ClusterMap {
@@ -83,6 +89,7 @@ impl ClusterMap {
         let fingerprint = self.lineage.after(&change);
         let made = match change {
             Change::Admit(applicant) => self.admit(applicant),
+            Change::AdmitByHash(applicant) => self.admit_by_hash(applicant),
             Change::LayOut(shards) => self.lay_out(shards),
             Change::EstablishBeforeLocales => self.establish(Establishment::BeforeLocales),
             Change::Establish => self.establish(Establishment::WithLocales),
@@ -147,6 +154,21 @@ impl ClusterMap {
     }
 
     fn admit(&mut self, applicant: Profile) -> Option<()> {
+        self.admit_as(self.next_node, applicant)?;
+        self.next_node.0 += 1;
+        Some(())
+    }
+
+    /// Oracles that go on from old disks would count out the same ids again, and shards' logs name their
+    /// members by id. With a hash, both histories give one node the same id, and two nodes different ones.
+    /// Recoveries are hashed too, so that an id which a last copy of the map has missed is not given again.
+    fn admit_by_hash(&mut self, applicant: Profile) -> Option<()> {
+        let hash = xxh3_64(&codec::encode(&(&applicant, self.skipped.len())));
+        let mut ids = (HASHED_IDS + (hash % u64::from(HASHED_IDS)) as u32..).map(NodeId);
+        self.admit_as(ids.find(|it| self.find_node(*it).is_none())?, applicant)
+    }
+
+    fn admit_as(&mut self, id: NodeId, applicant: Profile) -> Option<()> {
         let Ok(Verdict::New { displaced }) = self.judge(&applicant, None) else {
             return None;
         };
@@ -154,8 +176,8 @@ impl ClusterMap {
             self.revise_oracle_membership();
         }
         self.nodes.retain(|node| !displaced.contains(node));
-        self.nodes.push(NodeInfo::new(self.next_node, applicant));
-        self.next_node.0 += 1;
+        let place = self.nodes.partition_point(|it| it.id < id);
+        self.nodes.insert(place, NodeInfo::new(id, applicant));
         Some(())
     }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use base::{GroupId, KeyId, NodeId, ShardId, codec};
+use base::{ClusterVersion, GroupId, KeyId, NodeId, ShardId, codec};
 use multiraft::{Deposed, Leadership, Replicas};
 
 use super::State;
@@ -51,7 +51,16 @@ impl Leader<'_> {
                     return Err(Refusal::taken(applicant, rival.profile()).into());
                 }
             }
-            self.propose(&Change::Admit(applicant.clone())).await?;
+            let map = self.map_replica.map()?;
+            let may_be_in_one_history = applicant.role == Role::Data
+                && map.is_established()
+                && map.cluster_version() >= ClusterVersion::V7
+                && !base::planted!("count-out-a-data-nodes-id");
+            let admit = match may_be_in_one_history {
+                true => Change::AdmitByHash,
+                false => Change::Admit,
+            };
+            self.propose(&admit(applicant.clone())).await?;
         }
         let map = self.map_replica.map()?;
         let id = map.recognise(applicant)?;

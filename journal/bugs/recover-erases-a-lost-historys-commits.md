@@ -30,4 +30,4 @@ On real processes, `commits_that_only_a_lost_historys_copy_has_are_in_the_file` 
 `recover` waits for the copying, and keeps a fingerprint of each such change in memory. It needs cluster version 7.
 
 **Limits.** If the lost history changed no map and finished no commit, nothing shows it, and no `recover` is asked for. The leaders that were vouched for then overwrite its prepared rows.
-A node that first returns after the recovery has ended adds nothing to that recovery's file, and sets its copies aside only if its map was merged.
+A node that returns only after the recovery has ended adds nothing to that recovery's file, and sets its copies aside only if its map was merged, or if it had begun to before it crashed or ran out of room. The model does not have that last case.

@@ -75,7 +75,11 @@ impl SavedMap {
             host.sleep(PAUSE).await;
         }
         let map = placement.map();
-        if self.may_be_of_a_lost_history(&map) && !base::planted!("open-a-lost-historys-copy") {
+        let has_begun =
+            !set_aside.unfinished()?.is_empty() && !base::planted!("forget-an-unfinished-copy");
+        if (has_begun || self.may_be_of_a_lost_history(&map))
+            && !base::planted!("open-a-lost-historys-copy")
+        {
             self.reporter.waiting(SETTING_ASIDE);
             let superseded = superseded_copies(host, links, disk, placement).await?;
             self.make_way(&map, &superseded, disk, set_aside).await?;
@@ -121,7 +125,7 @@ impl SavedMap {
         for &group in superseded {
             multiraft::erase(disk, group).await?;
         }
-        Ok(())
+        set_aside.drop_unfinished().await
     }
 
     /// A recovery that has gone on without this node's splits and moves has given them up, unless it is

@@ -1,8 +1,12 @@
 //! The oracles go on from old disks, and so the cluster has two maps. Only data nodes have the lost one.
 
-use base::{ShardId, Slot};
+use std::ops::ControlFlow;
+
+use base::{GroupId, ShardId, Slot};
+use futures_util::future::join;
 use node::{Discard, Later, SplitOrder, Spread};
 use rpc::Method;
+use storage::Space;
 
 use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, Recover, everyone, tell, tell_catching};
 use crate::cold_copies::{Copies, split};
@@ -478,5 +482,33 @@ fn so_is_one_of_a_history_in_which_the_map_never_changed() {
         leave_a_commit_to_one_copy(cluster, None, true).await;
         assert_lists_each_row_once(&recover(cluster, false).await);
         assert_serves(cluster, &DATA).await;
+    });
+}
+
+#[test]
+fn a_node_that_had_no_room_sets_its_copies_aside_though_the_recovery_has_ended() {
+    tell_catching(&["forget-an-unfinished-copy"], async |cluster| {
+        leave_a_commit_to_one_copy(cluster, None, true).await;
+        let machine = cluster.machine(DATA[0]);
+        machine.drive().fill_up_to(32 << 20);
+        let start = cluster.launch(DATA[0], cluster.config(DATA[0]));
+        cluster.settled().await;
+        let exit = async {
+            let error = start.await.err().expect("it started");
+            assert!(error.to_string().contains("no room"), "{error}");
+            machine.crash();
+        };
+        join(recover(cluster, false), exit).await;
+        machine.drive().mend();
+        cluster.start(&DATA[..1]);
+        assert_serves(cluster, &DATA).await;
+
+        let (store, mut keys) = (machine.disk().store, 0);
+        let mut count_key = |_: &[u8], _: &[u8]| {
+            keys += 1;
+            ControlFlow::Continue(())
+        };
+        (store.scan(GroupId::SET_ASIDE, Space::State, &[], None, &mut count_key)).unwrap();
+        assert!(keys >= 20, "its rows were not set aside");
     });
 }

@@ -5,11 +5,11 @@
 //! copied to a corner of the store that no replica reads, and the rest of its log is applied there:
 //!
 //! ```text
-//! LABEL, name               whether a recovery has listed it. It is written last
+//! LABEL, name               whether it is whole, and whether a recovery has listed it
 //! ITEM, name, space, key    the copy
 //! ```
 //!
-//! Nothing ever deletes a copy that has its label. The model is in `testing/model/src/set_aside.rs`.
+//! Nothing ever deletes a copy that is whole. The model is in `testing/model/src/set_aside.rs`.
 
 use std::ops::ControlFlow;
 use std::time::Duration;
@@ -49,6 +49,8 @@ enum Label {
     ListedIn(Generation),
     /// The recovery that listed it has ended, so its changes are in a file.
     Listed,
+    /// It is not whole yet, so its replica has not been erased.
+    Begun,
 }
 
 /// Asks a data node which of the copies that it has set aside are in no finished recovery's file.
@@ -109,13 +111,34 @@ impl SetAside {
 
     pub fn unlisted(&self) -> Result<Vec<CopyName>, DiskError> {
         let labels = self.labels()?.into_iter();
-        let unlisted = labels.filter(|(_, label)| *label != Label::Listed);
+        let unlisted = labels.filter(|(_, label)| !matches!(label, Label::Listed | Label::Begun));
         Ok(unlisted.map(|(name, _)| name).collect())
+    }
+
+    /// The copies that a crash or a full disk cut short. The recovery may have ended since, and then
+    /// nothing else shows that the node's replicas are of a lost history.
+    pub fn unfinished(&self) -> Result<Vec<CopyName>, DiskError> {
+        let begun = self.labels()?.into_iter().filter(|it| it.1 == Label::Begun);
+        Ok(begun.map(|(name, _)| name).collect())
+    }
+
+    /// For a node that has since set aside all that it must.
+    pub async fn drop_unfinished(&self) -> Result<(), DiskError> {
+        for name in self.unfinished()? {
+            self.clear(name, &Space::ALL).await?;
+            let mut batch = Batch::default();
+            batch.delete(CORNER, Space::State, &[&codec::encode(&(LABEL, name))]);
+            self.disk.store.write(&batch)?;
+            self.disk.store.flush().await?;
+        }
+        Ok(())
     }
 
     /// Makes a durable copy of the replica of `name.group`, which must not be open, unless that is done.
     pub async fn keep(&self, name: CopyName) -> Result<(), DiskError> {
-        if !self.labels()?.iter().any(|it| it.0 == name) {
+        if !(self.labels()?.iter()).any(|it| it.0 == name && it.1 != Label::Begun) {
+            self.label(name, Label::Begun)?;
+            self.disk.store.flush().await?;
             self.clear(name, &Space::ALL).await?;
             if let Err(error) = self.copy_store(name).await {
                 self.clear(name, &Space::ALL).await?;
@@ -218,7 +241,7 @@ impl SetAside {
         Ok(())
     }
 
-    /// Only for a copy that has no label yet.
+    /// Only for a copy that is not whole.
     async fn clear(&self, name: CopyName, spaces: &[Space]) -> Result<(), DiskError> {
         let delete = |key: &[u8], _: &[u8], batch: &mut Batch| {
             batch.delete(CORNER, Space::State, &[key]);

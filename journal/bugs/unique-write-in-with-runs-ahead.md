@@ -1,6 +1,6 @@
 # A write in `WITH` runs ahead if it assigns a unique column, or its table is written twice
 
-Status: open, since its fix was undone
+Status: mended for a unique column; open for a table that is written twice
 
 **Found by** the developer who [mended the other forms](jx-write-in-with-runs-ahead.md).
 
@@ -23,4 +23,11 @@ An `INSERT` whose key another write has yet to free goes at the end of its own w
 **Why it was undone.** A tester found two worse bugs in it. `WITH d AS (DELETE ..) INSERT .. ON CONFLICT` met rows that the `DELETE` had yet to reach, and kept one row of four.
 And a row waited with its new values worked out, though its trigger would have mended its key, so a function numbered rows 2, 2, 2. PostgreSQL's manual promises no order for the old bug's statements.
 
-**Test.** `a_write_in_with_that_assigns_a_unique_column_keeps_pace_with_its_reader` is expected to fail. The end of `tests/sql/postgres/stepped_writes.slt` has the two that any fix must keep right.
+**Fix.** A write that assigns a unique column is stepped, in key order. Running ahead had saved few statements: with a function in its reader, each row's keys were already checked at once.
+One that [comes to a held key](shifted-key-beside-a-routine.md) no longer fails for that. If only another write's routines watch it, it did use to succeed, and so it runs to its end from that row on.
+
+**What remains.** That last case, and a table that is written twice. There the stored rows depend on how far one write has got when the other comes, and only PostgreSQL's heap could say. Running ahead gives the same rows in any order.
+
+**Cost.** Such a write takes its round trips for each row, where one that fed only a trigger went in batches. Not timed.
+
+**Test.** `tests/sql/postgres/shifted_keys.slt`, and `a_write_in_with_that_assigns_a_unique_column_keeps_pace_with_its_reader`. `a_write_in_with_keeps_pace_though_its_table_is_written_twice` is expected to fail. The end of `tests/sql/postgres/stepped_writes.slt` has the two that any fix must keep right.

@@ -72,7 +72,6 @@ def no_lookup_after_a_lock_minds_an_unrelated_definition(db):
 
 @case("wrong", coordinators=1)
 def a_write_in_with_that_assigns_a_unique_column_keeps_pace_with_its_reader(db):
-    """Such a write runs to its end first, since its unique keys are judged only then."""
     seen = db.session()(
         "CREATE TABLE t (id int PRIMARY KEY, code int UNIQUE); INSERT INTO t VALUES (1, 1), (2, 2), (3, 3)",
         "CREATE FUNCTION moved() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t WHERE code + 0 > 10'",
@@ -91,3 +90,13 @@ def a_write_in_with_may_shift_a_generated_key_beside_a_function(db):
     )
     code = session.error("WITH u AS (UPDATE t SET place = place - 1 RETURNING place) SELECT sum(same(place)) FROM u")
     expect(code is None, f"the shift got {code}")
+
+
+@case("wrong", coordinators=1)
+def a_write_in_with_keeps_pace_though_its_table_is_written_twice(db):
+    seen = db.session()(
+        "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)",
+        "CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t'",
+        "WITH d AS (DELETE FROM t RETURNING id) INSERT INTO t SELECT id + 10 FROM d RETURNING total()",
+    )
+    expect(seen == [(3,), (3,), (3,)], f"the function saw {seen}")

@@ -60,9 +60,15 @@ impl Reader {
     /// What this one reads is not in the read set, and shows none of its transaction's writes.
     #[must_use]
     pub fn detached(mut self) -> Self {
+        self.written_tables.clear();
+        self.untracked()
+    }
+
+    /// What this one reads is not in the read set, so no outcome may rest on it.
+    #[must_use]
+    pub fn untracked(mut self) -> Self {
         self.snapshot.timestamp = self.snapshot();
         (self.snapshot.read_tracker, self.snapshot.fence) = (None, None);
-        self.written_tables.clear();
         self
     }
 

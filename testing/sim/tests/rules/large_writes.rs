@@ -77,11 +77,21 @@ fn rows_move_to_other_keys() {
     compare(&[SHIFT], None);
     let trigger = "CREATE TRIGGER pass BEFORE UPDATE ON t FOR EACH ROW EXECUTE FUNCTION pass()";
     compare(&[trigger, SHIFT], None);
+    compare(&[trigger, &format!("{SHIFT} RETURNING id")], None);
 }
 
 #[test]
 fn rows_move_to_another_partition() {
     compare(&["UPDATE parted SET id = id + 1000"], None);
+}
+
+#[test]
+fn more_rows_move_to_another_partition_than_memory_has_room_for_keys() {
+    let fill = "INSERT INTO parted SELECT generate_series(-12000, -1)";
+    let make = "CREATE TABLE far PARTITION OF parted FOR VALUES FROM (100000) TO (200000)";
+    let there = "UPDATE parted SET id = 100000 - id WHERE id < 0";
+    let back = "UPDATE parted SET id = id + 100000 WHERE id >= 100000";
+    compare(&[fill, make, there, back], None);
 }
 
 #[test]

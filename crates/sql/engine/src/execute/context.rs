@@ -50,6 +50,8 @@ pub struct Run {
     pub parameters: Parameters,
     /// Shows its snapshot, and what its transaction had written before it began.
     pub reader: Reader,
+    /// If that reader is a calling statement's, the shifts that do not show in it.
+    pub(super) callers_shifts: Vec<Weak<super::write::Shift>>,
     pub(super) write_basis: WriteBasis,
     pub(super) statement: Weak<Statement>,
     /// The role whose rights its expressions have in place of the session's: that of a table's
@@ -101,6 +103,7 @@ impl Run {
             reader: txn.reader(),
             plan_context: plan_context.clone(),
             parameters: parameters.clone(),
+            callers_shifts: Vec::new(),
             definer: None,
             opener: None,
             keeps_snapshot: false,

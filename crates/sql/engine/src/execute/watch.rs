@@ -11,6 +11,7 @@ use types::SqlError;
 
 use super::Context;
 use super::memory::Share;
+use super::write::Shift;
 
 /// Orders a session's savepoints, and the portals and changes that come among them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +30,8 @@ pub struct Watch {
 #[derive(Default)]
 pub struct Watches {
     all: Vec<Weak<Watch>>,
+    /// Those of its running statements, which the statements of their routines must not see.
+    shifts: Vec<Weak<Shift>>,
     /// The last savepoint that was set before the running statement.
     pub last_savepoint: SavepointNumber,
 }
@@ -51,6 +54,15 @@ impl Watches {
         self.all.retain(|it| it.strong_count() > 0);
         self.all.push(Rc::downgrade(&watch));
         watch
+    }
+
+    pub(super) fn note_shift(&mut self, shift: &Rc<Shift>) {
+        self.shifts.retain(|it| it.strong_count() > 0);
+        self.shifts.push(Rc::downgrade(shift));
+    }
+
+    pub(super) fn shifts(&self) -> impl Iterator<Item = Rc<Shift>> {
+        self.shifts.iter().filter_map(Weak::upgrade)
     }
 
     /// The keys of `changes`, or none if nobody is watching.

@@ -90,6 +90,10 @@ impl Batch {
         self.links.push(link);
     }
 
+    pub fn links(&self) -> &[Link] {
+        &self.links
+    }
+
     /// Each of `other`'s changes comes after those that its round has already.
     pub fn append(&mut self, other: Self) {
         for (round, changes) in [other.first].into_iter().chain(other.later).enumerate() {

@@ -51,7 +51,11 @@ impl Planner {
             || self.plan_context.reentry.is_between_rows && returning.is_some()
             || firings.is_some()
             || table.partitioning.is_some();
-        let is_stepped = should_step && returning.is_some() && may_step(&kind, &table, overlap);
+        // Another write to its table would meet the rows that it has yet to reach, which are others in PostgreSQL.
+        let is_stepped = should_step
+            && returning.is_some()
+            && !overlap.is_written
+            && !matches!(kind, WriteKind::Merge(..));
         let rewriting = match (must_see_rows, is_stepped) {
             (true, _) => Rewriting::Always,
             (false, true) => Rewriting::OfSeveralRows,
@@ -165,6 +169,7 @@ impl Planner {
         overlap: Overlap,
         rewriting: Rewriting,
     ) -> Planned<Method> {
+        let mut shifts_at_once = false;
         if rewriting != Rewriting::Always
             && let Some(mutate) = self.mutate(&changing, overlap)?
         {
@@ -176,8 +181,9 @@ impl Planner {
             {
                 return Ok(Method::Mutate(mutate));
             }
+            shifts_at_once = true;
         }
-        self.rewrite(changing).map(Method::Rewrite)
+        self.rewrite(changing, shifts_at_once).map(Method::Rewrite)
     }
 
     /// `None` if it takes more than a shard can do.
@@ -245,7 +251,7 @@ impl Planner {
         }))
     }
 
-    fn rewrite(&mut self, changing: Changing<'_>) -> Planned<Rewrite> {
+    fn rewrite(&mut self, changing: Changing<'_>, shifts_at_once: bool) -> Planned<Rewrite> {
         let (table, may_repeat) = (&changing.target.table, changing.is_joined());
         let rows = changing.chosen();
         let is_wanted = |column: usize| {
@@ -280,23 +286,9 @@ impl Planner {
             rows: self.rows_to_change(&Relation::Lock(lock.into()).project(outputs.collect()))?,
             assigned: changing.assignments.as_ref().map(columns),
             may_repeat,
+            shifts_at_once,
         })
     }
-}
-
-/// Whether a write can stop between rows without a key being taken before another row has freed it.
-fn may_step(kind: &WriteKind, table: &Table, overlap: Overlap) -> bool {
-    let is_in_a_key = |assignment: &Assignment| {
-        let unique = table.indexes.iter().filter(|it| it.is_unique());
-        table.key.contains(&assignment.column)
-            || (unique.flat_map(|it| it.expressions())).any(|it| reads(it, assignment.column))
-    };
-    !overlap.is_written
-        && match kind {
-            WriteKind::Insert(_) | WriteKind::Delete(_) => true,
-            WriteKind::Update(_, assignments) => !assignments.iter().any(is_in_a_key),
-            WriteKind::Merge(..) => false,
-        }
 }
 
 /// Renumbers its parameters from 0, and lists their old numbers.

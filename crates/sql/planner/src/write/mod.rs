@@ -104,6 +104,9 @@ pub struct Rewrite {
     pub assigned: Option<Vec<usize>>,
     /// Whether a row of the table can come twice. Only its first time counts.
     pub may_repeat: bool,
+    /// Whether it is stepped only for the sake of another write's routines. If it comes to a key that is
+    /// still held it then runs to its end, so that those are refused nothing.
+    pub shifts_at_once: bool,
 }
 
 /// COPY FROM.

@@ -1,6 +1,6 @@
 //! Plans and runs one statement of a routine.
 
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use binder::algebra::Relation;
 use binder::{BoundStatement, Description, Environment, Work};
@@ -14,6 +14,7 @@ use super::blind::Needed;
 use super::cache::{Planned, Site};
 use super::rows::Collector;
 use super::{Nest, Rows, Variable};
+use crate::execute::write::Shift;
 use crate::execute::{
     Context, Parameters, Permitted, Row, Run, Services, Stream, may_meet_stale_rows,
 };
@@ -434,6 +435,7 @@ impl<'a> Nest<'a> {
             false => None,
         };
         let plan = tailored.as_ref().unwrap_or(plan);
+        self.refuse_if_a_shift_shows(plan, source)?;
         let tag = match (&plan.root, source.statement) {
             (_, Some(Statement::Session(statement))) => {
                 return self.run_session_statement(statement, planned);
@@ -478,6 +480,32 @@ impl<'a> Nest<'a> {
         })
     }
 
+    /// Those that do not show in what its statements read.
+    fn unseen_shifts(&self) -> Vec<Weak<Shift>> {
+        let lender = self.caller.filter(|_| self.sight.is_some());
+        lender.map(Run::unseen_shifts).unwrap_or_default()
+    }
+
+    fn refuse_if_a_shift_shows(
+        &self,
+        plan: &Permitted,
+        source: Source<'_>,
+    ) -> Result<(), SqlError> {
+        for shift in self.session_state.watches.borrow().shifts() {
+            // No plan tells what a utility reads, or what a cursor's stable routines will.
+            let is_opaque = match source.statement {
+                Some(Statement::Session(_) | Statement::Do(_)) => false,
+                _ if matches!(plan.root, Root::Utility) => true,
+                _ => source.needed == Needed::AtFetch && plan.plan_context.reentry.lends_snapshot,
+            };
+            let is_unseen = |it: &Weak<Shift>| it.as_ptr() == Rc::as_ptr(&shift);
+            if (is_opaque || shift.shows_in(plan)) && !self.unseen_shifts().iter().any(is_unseen) {
+                return Err(shift.fail());
+            }
+        }
+        Ok(())
+    }
+
     /// Makes the runs of one of its statements.
     fn run_of<'p>(
         &self,
@@ -485,12 +513,12 @@ impl<'a> Nest<'a> {
         parameters: &'p Parameters,
     ) -> impl Fn(&Transaction) -> Run + use<'a, 'p> {
         let (sight, firing) = (self.sight.as_ref().map(|it| it.0.clone()), self.firing);
-        let sponsor = self.sponsor;
+        let (sponsor, shifts) = (self.sponsor, self.unseen_shifts());
         move |txn| {
             let mut run = Run::new(plan, parameters, txn);
             run.opener = sponsor;
             if let Some(reader) = &sight {
-                run.reader = reader.clone();
+                (run.reader, run.callers_shifts) = (reader.clone(), shifts.clone());
             }
             run.transition_tables = firing.and_then(|it| it.transition_tables.clone());
             run

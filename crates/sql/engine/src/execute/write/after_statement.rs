@@ -28,6 +28,7 @@ pub struct AfterStatementQueue {
     /// The rows that its locking clauses pass over.
     pub(super) superseded: HashSet<Key>,
     pub(super) parked: Option<Box<super::row::Parked>>,
+    pub(super) shifted: Vec<super::shift::Shifted>,
     pub(super) departures: Vec<Departure>,
     /// Those whose parents may be missing.
     pub(super) doubtful: Vec<Link>,
@@ -206,6 +207,9 @@ impl Context<'_> {
     }
 
     pub(super) fn note_departures(&self, mut departures: Vec<Departure>) -> Result<(), SqlError> {
+        for departure in &departures {
+            self.refuse_amid_shifts(&departure.link.reference.child, &[])?;
+        }
         self.run.triggers.borrow_mut().place(&mut departures);
         self.retain(departures.iter().map(|it| it.link.size_bytes()).sum())?;
         (self.run.after_statement.borrow_mut().departures).extend(departures);

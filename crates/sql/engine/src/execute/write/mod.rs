@@ -22,6 +22,7 @@ mod pace;
 mod references;
 mod row;
 mod row_triggers;
+mod shift;
 mod stepped;
 mod superseded;
 mod upsert;
@@ -39,6 +40,7 @@ pub use deferred::Deferred;
 pub(super) use late::Field;
 pub use late::LateRows;
 pub use load::Loader;
+pub(super) use shift::Shift;
 pub(super) use stepped::SteppedWrite;
 pub(super) use superseded::Superseded;
 
@@ -69,7 +71,7 @@ impl Context<'_> {
             Method::Rewrite(rewrite) => Box::pin(writer.rewrite(rewrite)).await?,
             Method::Merge(rows, merging) => Box::pin(writer.merge(rows, merging)).await?,
         }
-        writer.check_moves()?;
+        writer.check_moves().await?;
         if !writer.effects.arrivals.is_empty() {
             self.retain(writer.effects.arrivals.size_bytes())?;
         }
@@ -83,6 +85,7 @@ impl Context<'_> {
 
     /// Returns the answers to the first round. Parents that are missing are looked for again later.
     async fn send(&self, table: &Rc<Table>, mut batch: Batch) -> Result<Vec<Written>, Failure> {
+        self.refuse_amid_shifts(table, batch.links())?;
         let (rekeyed, events) = (batch.take_rekeyed(), mem::take(&mut batch.events));
         if !rekeyed.is_empty() {
             Box::pin(self.send_round(table, rekeyed)).await?;
@@ -330,6 +333,9 @@ impl<'a, 'c, S: RowSink> Writer<'a, 'c, S> {
     }
 
     async fn send_all(&mut self) -> Result<(), Failure> {
+        if self.is_reentrant() {
+            Box::pin(self.cx.send_all_parked(self.table())).await?;
+        }
         let arrivals = mem::take(&mut self.effects.arrivals);
         self.effects.batch.append(arrivals);
         loop {

@@ -5,49 +5,65 @@
 //! later one finds it as it was. With a join any order may come up, but none lets rows swap their keys.
 //!
 //! Here all rows leave before any arrives, so those two cases are looked for once all have left.
+//! A sort, on disk if need be, brings each key that is taken beside the same one as it was freed.
 
 use base::{HashMap, Key};
 use catalog::Index;
 use coordinator::TxnError;
-use planner::{Home, Method, Rewrite};
+use planner::{Home, Method};
 use types::{SqlError, Value};
 
 use super::Writer;
+use crate::execute::spill::{Sorted, Sorter, by_columns};
+use crate::execute::{Context, Row};
 use crate::{Failure, RowSink};
 
 /// Numbers the rows that one UPDATE changes.
-type RowNumber = u64;
+type RowNumber = i64;
 
-#[derive(Default)]
-pub(super) struct Moves {
-    freed: HashMap<Key, RowNumber>,
-    taken: Vec<Taken>,
-}
+/// Each of its rows has a key, whether that is taken or else freed, and by which row of the table.
+pub(super) struct Moves(Sorter);
 
-/// A key that a row has taken in another partition than its own.
-struct Taken {
+/// A key that one row has freed, and another has come from a different partition to take.
+struct Handover {
     key: Key,
-    by: RowNumber,
-    is_in_later_partition: bool,
+    giver: RowNumber,
+    taker: RowNumber,
 }
 
-impl Moves {
-    /// Each key that one row has taken and another has freed, with that other.
-    fn handovers(&self) -> impl Iterator<Item = (&Taken, RowNumber)> {
-        (self.taken.iter()).filter_map(|it| Some((it, *self.freed.get(&it.key)?)))
-    }
+/// The rows of [`Moves`], in order.
+struct Handovers {
+    keys: Sorted,
+    last_freed: Option<Row>,
+}
 
-    fn taken_too_early(&self) -> Option<&Taken> {
-        (self.handovers().map(|it| it.0)).find(|it| it.is_in_later_partition)
+impl Handovers {
+    async fn next(&mut self, cx: &Context<'_>) -> Result<Option<Handover>, SqlError> {
+        while let Some(row) = self.keys.next_if(|_| true).await? {
+            cx.breathe(1);
+            if row[1] == false.into() {
+                self.last_freed = Some(row);
+            } else if let [Value::Bytes(key), _, Value::Integer(taker)] = &row[..]
+                && let Some([freed, _, Value::Integer(giver)]) = self.last_freed.as_deref()
+                && *freed == row[0]
+            {
+                let (key, giver, taker) =
+                    (Key::from_bytes(key).expect("it was a key"), *giver, *taker);
+                return Ok(Some(Handover { key, giver, taker }));
+            }
+        }
+        Ok(None)
     }
 
     /// Lets each row go once those that it waits for have gone. Any that is left waits for a ring.
-    fn taken_in_a_ring(&self) -> Option<&Taken> {
-        let mut waits = HashMap::<RowNumber, usize>::default();
+    async fn find_ring(mut self, cx: &Context<'_>) -> Result<Option<Handover>, SqlError> {
+        let (mut all, mut waits) = (Vec::new(), HashMap::<RowNumber, usize>::default());
         let mut waiters = HashMap::<RowNumber, Vec<RowNumber>>::default();
-        for (taken, giver) in self.handovers() {
-            *waits.entry(taken.by).or_default() += 1;
-            waiters.entry(giver).or_default().push(taken.by);
+        while let Some(it) = self.next(cx).await? {
+            cx.retain(2 * size_of::<Handover>() + it.key.heap_bytes())?;
+            *waits.entry(it.taker).or_default() += 1;
+            waiters.entry(it.giver).or_default().push(it.taker);
+            all.push(it);
         }
         let mut free = Vec::from_iter(waiters.keys().copied().filter(|it| !waits.contains_key(it)));
         while let Some(row) = free.pop() {
@@ -57,37 +73,45 @@ impl Moves {
                 free.extend((*count == 0).then_some(waiter));
             }
         }
-        self.handovers().map(|it| it.0).find(|it| waits[&it.by] > 0)
+        Ok(all.into_iter().find(|it| waits[&it.taker] > 0))
     }
 }
 
 impl<S: RowSink> Writer<'_, '_, S> {
+    fn is_joined(&self) -> bool {
+        matches!(&self.write.method, Method::Rewrite(it) if it.may_repeat)
+    }
+
     /// Notes the unique keys that an update frees and takes. Each row is as its home stores it.
-    pub(super) fn note_keys(
+    pub(super) async fn note_keys(
         &mut self,
         (from, old): (Home<'_>, &[Value]),
         (to, new): (Home<'_>, &[Value]),
     ) -> Result<(), SqlError> {
-        if !self.write.may_move_rows() {
+        if !self.write.may_move_rows() || !matches!(self.write.method, Method::Rewrite(_)) {
             return Ok(());
         }
         let had = self.unique_keys(from, old);
         let has = self.unique_keys(to, new);
-        let (moves, row) = (self.moves.get_or_insert_default(), self.count);
-        for key in had.iter().filter(|it| !has.contains(it)) {
-            self.cx
-                .retain(size_of::<(Key, RowNumber)>() + key.heap_bytes())?;
-            moves.freed.insert(key.clone(), row);
-        }
-        for key in has.into_iter().filter(|_| to.place != from.place) {
-            self.cx.retain(size_of::<Taken>() + key.heap_bytes())?;
-            moves.taken.push(Taken {
-                key,
-                by: row,
-                is_in_later_partition: to.place > from.place,
-            });
-        }
-        Ok(())
+        let may_be_refused = match self.is_joined() {
+            true => to.place != from.place,
+            false => to.place > from.place,
+        };
+        let freed = (had.iter().filter(|it| !has.contains(it))).map(|it| (it, false));
+        let taken = has.iter().filter(|_| may_be_refused).map(|it| (it, true));
+        let number = Value::Integer(self.count as RowNumber);
+        let rows = freed.chain(taken).map(|(key, is_taken)| {
+            vec![
+                Value::Bytes(key.as_bytes().into()),
+                is_taken.into(),
+                number.clone(),
+            ]
+        });
+        let moves = self.moves.get_or_insert_with(|| {
+            let resources = self.cx.executor.spill_resources();
+            Moves(Sorter::of_rows(&resources, by_columns(0..2))).into()
+        });
+        Box::pin(moves.0.add_rows(rows)).await
     }
 
     /// An entry that cannot be worked out is left for the write itself to refuse.
@@ -103,25 +127,22 @@ impl<S: RowSink> Writer<'_, '_, S> {
         keys.chain([table.key_of(row)]).collect()
     }
 
-    pub(super) fn check_moves(&self) -> Result<(), Failure> {
-        let (
-            Some(moves),
-            Method::Rewrite(Rewrite {
-                may_repeat: is_joined,
-                ..
-            }),
-        ) = (&self.moves, &self.write.method)
-        else {
+    pub(super) async fn check_moves(&mut self) -> Result<(), Failure> {
+        let Some(moves) = self.moves.take() else {
             return Ok(());
         };
-        let refused = match is_joined {
-            true => moves.taken_in_a_ring(),
-            false => moves.taken_too_early(),
+        let (cx, is_joined) = (self.cx, self.is_joined());
+        let search = async {
+            let (keys, last_freed) = (moves.0.finish().await?, None);
+            let mut handovers = Handovers { keys, last_freed };
+            match is_joined {
+                true => handovers.find_ring(cx).await,
+                false => handovers.next(cx).await,
+            }
         };
-        refused.map_or(Ok(()), |it| {
-            Err(self
-                .cx
-                .failure_in(self.table(), TxnError::Duplicate(it.key.clone())))
-        })
+        match Box::pin(search).await? {
+            Some(refused) => Err(cx.failure_in(self.table(), TxnError::Duplicate(refused.key))),
+            None => Ok(()),
+        }
     }
 }

@@ -107,7 +107,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         };
         kept.iter().for_each(|&at| new[at] = old[at].clone());
         let new = self.admit(home, new, &kept).await?;
-        self.note_keys((home, old), (home, &new.values))?;
+        self.note_keys((home, old), (home, &new.values)).await?;
         self.refuse_if_changed(home, old, "updated")?;
         self.supersede(home, old)?;
         self.keep_from_other_writes(&new)?;
@@ -155,7 +155,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
             return Ok(None);
         };
         self.keep_from_other_writes(&row)?;
-        self.note_keys((from, old), (to, &row.values))?;
+        self.note_keys((from, old), (to, &row.values)).await?;
         let new = to.target.insert(row, &[], &mut self.effects.arrivals)?;
         self.note_inserted(to, new).await.map(Some)
     }
@@ -252,7 +252,18 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
 }
 
 impl Context<'_> {
+    /// New keys that are still held [wait](super::shift) for the end of their write.
     pub(in crate::execute) async fn send_parked(&self) -> Result<(), Failure> {
+        self.unpark(None).await
+    }
+
+    /// The same, for the end of a write to `table`.
+    pub(super) async fn send_all_parked(&self, table: &Rc<Table>) -> Result<(), Failure> {
+        self.unpark(Some(table)).await?;
+        Box::pin(self.end_shift(table)).await
+    }
+
+    async fn unpark(&self, ending: Option<&Table>) -> Result<(), Failure> {
         let Some(parked) = self.run.after_statement.borrow_mut().parked.take() else {
             return Ok(());
         };
@@ -262,10 +273,21 @@ impl Context<'_> {
             last_arrivals,
             mut arrivals,
         } = *parked;
-        batch.append(last_arrivals);
-        Box::pin(self.send(&table, batch)).await?;
-        while let Some(batch) = Box::pin(arrivals.pop(self)).await? {
+        let may_wait = self.is_shifting(&table)
+            || ending.is_none_or(|it| it.id != table.id)
+                && (last_arrivals.inserts() || !arrivals.is_empty());
+        if may_wait {
             Box::pin(self.send(&table, batch)).await?;
+            Box::pin(self.arrive(&table, last_arrivals)).await?;
+        } else {
+            batch.append(last_arrivals);
+            Box::pin(self.send(&table, batch)).await?;
+        }
+        while let Some(batch) = Box::pin(arrivals.pop(self)).await? {
+            match may_wait {
+                true => Box::pin(self.arrive(&table, batch)).await?,
+                false => drop(Box::pin(self.send(&table, batch)).await?),
+            }
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use super::moves::Moves;
 use crate::execute::{Context, Parameters, Stream};
 use crate::{Failure, RowSink};
 
-/// What a [`Writer`] must remember between two rows. All of its changes have been sent.
+/// What a [`Writer`] must remember between two rows. Its changes have been sent, but for those of a [shift](super::shift).
 pub struct SteppedWrite {
     parameters: Parameters,
     /// Absent if its rows are listed.
@@ -36,8 +36,23 @@ impl SteppedWrite {
         }
     }
 
-    /// Sees to one more row. Returns false if none was left, and the write has ended.
+    /// Sees to one more row. Returns false if the write has ended.
     pub async fn step(
+        &mut self,
+        cx: &Context<'_>,
+        write: &Write,
+        sink: &mut impl RowSink,
+    ) -> Result<bool, Failure> {
+        let runs_ahead = matches!(&write.method, Method::Rewrite(it) if it.shifts_at_once);
+        loop {
+            let has_row = self.write_row(cx, write, sink).await?;
+            if !(has_row && runs_ahead && cx.is_shifting(&write.target.table)) {
+                return Ok(has_row);
+            }
+        }
+    }
+
+    async fn write_row(
         &mut self,
         cx: &Context<'_>,
         write: &Write,
@@ -66,10 +81,12 @@ impl SteppedWrite {
         match (rows, &write.method) {
             (Some(rows), Method::Insert(insert)) => writer.insert_given(insert, rows).await?,
             (Some(rows), Method::Rewrite(rewrite)) => writer.rewrite_rows(rewrite, rows).await?,
-            _ => writer.check_moves()?,
+            _ => writer.check_moves().await?,
         }
-        writer.send_all().await?;
-        if !has_row {
+        if has_row {
+            writer.flush().await?;
+        } else {
+            writer.send_all().await?;
             writer.end_events().await?;
             writer.note_if_bulk();
         }

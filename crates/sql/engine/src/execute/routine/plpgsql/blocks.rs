@@ -56,7 +56,8 @@ impl<'i> Interpreter<'i, '_> {
         let (handler, failure) = match self.steps(&block.body).await {
             Err(failure)
                 if let Some(handler) = block.handlers.iter().find(|it| catches(it, &failure))
-                    && !(session_state.calls.are_confined() && is_breach(&failure.error)) =>
+                    && !(session_state.calls.are_confined() && is_breach(&failure.error))
+                    && !(session_state.watches.borrow().shifts()).any(|it| it.has_failed()) =>
             {
                 (handler, failure)
             }

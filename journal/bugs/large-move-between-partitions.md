@@ -2,7 +2,7 @@
 
 Status: mended
 
-**Found by** a developer of large statements.
+**Found by** the README's list of known issues, which does not say who first met it.
 
 **How it showed.** `UPDATE t SET id = id + 10000000` on a partitioned table outgrew its statement's memory, where the same on a plain table did not.
 

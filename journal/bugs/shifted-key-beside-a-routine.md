@@ -25,7 +25,7 @@ Meanwhile the table lacks entries, and may hold a unique value twice. So a routi
 | **Let the keys wait, and refuse whoever could tell** | Built. |
 
 **Compared** with PostgreSQL on 750 random statements, over six kinds of key, fifteen bodies and ten forms. Of 215 that got a needless `23505`, 77 now agree, and so do 21 that ran ahead.
-The others' routines read the key or write the table, or the key is the primary one. A `MERGE` or a joined `UPDATE` takes its rows in no fixed order, so six of those differed between the two runs.
+The other 138 still get it. Six agreed before and did not after. Each was a `MERGE` or a joined `UPDATE`, which takes its rows in no fixed order.
 
 **Cost.** Where a routine or `RETURNING` follows a row whose unique key has changed, that row takes two more round trips. A true duplicate is reported at the end of the write. Not timed.
 

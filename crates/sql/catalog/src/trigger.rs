@@ -111,19 +111,28 @@ impl Table {
         event: TriggerEvent,
         assigned: &[usize],
     ) -> impl Iterator<Item = &Trigger> {
-        let changes = |column: &usize| {
-            let mut changes = assigned.contains(column);
-            if let crate::Source::Generated(value) = &self.columns[*column].source {
-                value.each_column(&mut |it| changes |= assigned.contains(&it));
-            }
-            changes
-        };
+        let changes =
+            |column: &usize| assigned.contains(column) || self.is_regenerated(*column, assigned);
         self.triggers.iter().filter(move |it| {
             let is_aimed = event == TriggerEvent::Update && !it.columns.is_empty();
             matches!(it.firing, Firing::Origin | Firing::Always)
                 && it.events.contains(&event)
                 && (!is_aimed || it.columns.iter().any(changes))
         })
+    }
+
+    /// Whether an update of the `assigned` columns works out the generated `column` again. As in
+    /// PostgreSQL, it always does if the table has any trigger that could change the row.
+    pub fn is_regenerated(&self, column: usize, assigned: &[usize]) -> bool {
+        let mut is_updated = false;
+        if let crate::Source::Generated(value) = &self.columns[column].source {
+            value.each_column(&mut |it| is_updated |= assigned.contains(&it));
+            is_updated |= self.triggers.iter().any(|it| {
+                (it.timing, it.level) == (TriggerTiming::Before, TriggerLevel::Row)
+                    && it.events.contains(&TriggerEvent::Update)
+            });
+        }
+        is_updated
     }
 
     pub fn trigger(&self, oid: Oid) -> Option<&Trigger> {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use binder::algebra::{CommonTableBody, Nested, Relation};
 use binder::{Deed, Work, WriteKind};
-use catalog::{Catalog, Oid, Table, TriggerEvent, TriggerLevel, TriggerTiming};
+use catalog::{Catalog, Oid, Source, Table, TriggerEvent, TriggerLevel, TriggerTiming};
 use types::Expr;
 
 use crate::hidden_calls::{calls_in, may_call_volatile};
@@ -209,6 +209,12 @@ impl Firings {
                 Deed::Update(columns, _) => assigned.extend(columns),
                 Deed::Delete => deletes = true,
             }),
+        }
+        // As in PostgreSQL, an upsert or a MERGE works out every generated column again.
+        if !assigned.is_empty() && !matches!(write.kind, WriteKind::Update(..)) {
+            let columns = &write.table.columns;
+            let is_generated = |at: &usize| matches!(columns[*at].source, Source::Generated(_));
+            assigned.extend((0..columns.len()).filter(is_generated));
         }
         let events = [
             (inserts, TriggerEvent::Insert),

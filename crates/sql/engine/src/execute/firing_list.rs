@@ -20,6 +20,7 @@ pub struct FiringList {
     /// By trigger, event, and the addresses of the table and the transition tables.
     numbers: imbl::OrdMap<(Oid, &'static str, [usize; 2]), usize>,
     items: SpillList<Item>,
+    len: u64,
 }
 
 pub struct FiringReader {
@@ -30,6 +31,10 @@ pub struct FiringReader {
 impl FiringList {
     pub fn is_empty(&self) -> bool {
         self.kinds.is_empty()
+    }
+
+    pub fn len(&self) -> u64 {
+        self.len
     }
 
     /// Each of its firings is one of these, but for its rows.
@@ -54,6 +59,7 @@ impl FiringList {
             self.kinds.push_back(firing);
             self.kinds.len() - 1
         });
+        self.len += 1;
         self.items.push(cx, (place, number, rows), bytes)
     }
 

@@ -72,6 +72,7 @@ impl Planner {
         let mut write = Write {
             is_stepped: is_stepped && !matches!(method, Method::Mutate(_)),
             routing: None,
+            assigned: events.assigned.clone(),
             target,
             method,
             blind_method: None,

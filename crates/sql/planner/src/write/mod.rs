@@ -51,6 +51,8 @@ pub struct Write {
     pub overlap: Overlap,
     /// Present if it fires triggers. It then has no [`Method::Mutate`].
     pub firings: Option<Box<Firings>>,
+    /// As in [`Firings`]. Each row that it updates fires triggers by all of these.
+    pub assigned: Vec<usize>,
     /// Whether it is in WITH, and must run no further than its rows are read, since routines could tell.
     pub is_stepped: bool,
 }
@@ -128,6 +130,7 @@ impl Load {
         reentry.add_table(&load.table, &firings, catalog);
         let mut write = Write {
             routing: None,
+            assigned: Vec::new(),
             target: Target::new(&load.table, catalog, load.draws_keys),
             method: Method::Insert(Insert {
                 given: Given::Listed(Vec::new()),

@@ -7,10 +7,7 @@ use std::sync::Arc;
 
 use base::Key;
 use bytes::Bytes;
-use catalog::{
-    Catalog, Entry, Index, IndexState, ReferentialAction, Source, Table, TriggerEvent,
-    TriggerLevel, TriggerTiming,
-};
+use catalog::{Catalog, Entry, Index, IndexState, ReferentialAction, Source, Table};
 use coordinator::Change;
 use types::{Expr, Field, Record, SqlError, Value, Vintage};
 
@@ -171,17 +168,11 @@ impl Target {
         )
     }
 
-    /// The generated columns that keep their values in an update of the `assigned` ones. As in
-    /// PostgreSQL, none does if a trigger could change the row.
+    /// The generated columns that keep their values in an update of the `assigned` ones.
     pub fn kept_by_update(&self, assigned: &[usize]) -> Vec<usize> {
-        let may_change_it = |it: &catalog::Trigger| {
-            (it.timing, it.level) == (TriggerTiming::Before, TriggerLevel::Row)
-                && it.events.contains(&TriggerEvent::Update)
-        };
         let is_kept = |at: &usize| {
-            matches!(&self.table.columns[*at].source, Source::Generated(value)
-                if !assigned.iter().any(|it| reads(value, *it))
-                    && !self.table.triggers.iter().any(may_change_it))
+            matches!(self.table.columns[*at].source, Source::Generated(_))
+                && !self.table.is_regenerated(*at, assigned)
         };
         (0..self.table.columns.len()).filter(is_kept).collect()
     }

@@ -2,11 +2,16 @@
 //!
 //! A check asks only whether a child has no parent now. So one whose cause has since been undone,
 //! or rolled back, simply passes.
+//!
+//! As in PostgreSQL, checks and triggers come in the order in which they were put off. So a trigger may
+//! make the parent that a later statement's child needs.
 
-use std::rc::Rc;
+use std::iter::Peekable;
+use std::rc::{Rc, Weak};
+use std::vec::IntoIter;
 
 use base::HashMap;
-use catalog::{Deferral, Oid, Table};
+use catalog::{Catalog, Deferral, Oid, Table};
 use coordinator::Transaction;
 use parser::ast::{SetConstraints, Timing};
 use planner::{Link, PlanContext, Reference};
@@ -27,16 +32,40 @@ struct State {
     /// What SET CONSTRAINTS last said of all, and since then of particular ones.
     all: Option<Timing>,
     named: HashMap<Oid, Timing>,
-    lots: Vec<Rc<Lot>>,
+    queue: Queue,
     bytes: usize,
+    /// Those that have been taken from the queue, and wait for the triggers before them.
+    due: imbl::Vector<Weak<Lot>>,
+}
+
+#[derive(Clone, Default)]
+struct Queue {
+    /// Each after the number of firings that come before it.
+    lots: Vec<(u64, Rc<Lot>)>,
     firings: FiringList,
+}
+
+impl Queue {
+    fn add(&mut self, lot: Lot) {
+        self.lots.push((self.firings.len(), lot.into()));
+    }
 }
 
 /// What one statement put off.
 struct Lot {
     links: Vec<Link>,
     /// Not a [`Share`], which overlooks small amounts: a transaction has any number of lots.
-    _charge: Charge,
+    charge: Charge,
+}
+
+impl Lot {
+    fn new(mut links: Vec<Link>, executor: &Executor) -> Option<Self> {
+        links.first()?;
+        links.shrink_to_fit();
+        let mut charge = executor.memory.charge();
+        charge.set(size_of::<Self>() + links.iter().map(Link::size_bytes).sum::<usize>());
+        Some(Self { links, charge })
+    }
 }
 
 impl Deferred {
@@ -45,37 +74,50 @@ impl Deferred {
         let other = other.and_then(|other| other.0.as_ref());
         let own = (self.0.as_ref()).filter(|own| !other.is_some_and(|it| Rc::ptr_eq(own, it)));
         own.map_or(0, |own| {
-            size_of::<[usize; 2]>() * (own.lots.len() + own.named.len())
+            size_of::<[usize; 2]>() * (own.queue.lots.len() + own.named.len())
         })
     }
 
     pub fn has_checks(&self) -> bool {
         self.0
             .as_ref()
-            .is_some_and(|state| !state.lots.is_empty() || !state.firings.is_empty())
+            .is_some_and(|state| !state.queue.lots.is_empty() || !state.queue.firings.is_empty())
     }
 
     /// Whether a trigger of `table` has yet to fire.
     pub fn has_events_of(&self, table: Oid) -> bool {
         self.0
             .iter()
-            .flat_map(|it| it.firings.kinds())
+            .flat_map(|it| it.queue.firings.kinds())
             .any(|it| it.table.oid == table)
+    }
+
+    fn unchecked(&self) -> Vec<Rc<Lot>> {
+        let queued = self.0.iter().flat_map(|it| &it.queue.lots);
+        let due = self.0.iter().flat_map(|it| &it.due);
+        (queued.map(|it| it.1.clone()))
+            .chain(due.filter_map(Weak::upgrade))
+            .collect()
     }
 
     /// Whether a write to `table` has yet to be checked.
     pub fn awaits(&self, table: Oid) -> bool {
-        let lots = self.0.iter().flat_map(|state| &state.lots);
-        lots.flat_map(|lot| &lot.links).any(|link| match link.end {
-            planner::End::Child => link.reference.child.oid == table,
-            planner::End::Parent => link.reference.parent.oid == table,
-        })
+        let lots = self.unchecked();
+        lots.iter()
+            .flat_map(|lot| &lot.links)
+            .any(|link| match link.end {
+                planner::End::Child => link.reference.child.oid == table,
+                planner::End::Parent => link.reference.parent.oid == table,
+            })
     }
 
     /// Whether a check has yet to look for values of other types than `parent` now has.
     pub fn is_outdated_by(&self, parent: &Table) -> bool {
-        let lots = self.0.iter().flat_map(|state| &state.lots);
-        let references = lots.flat_map(|lot| &lot.links).map(|link| &link.reference);
+        let lots = self.unchecked();
+        let references = lots
+            .iter()
+            .flat_map(|lot| &lot.links)
+            .map(|link| &link.reference);
         references
             .filter(|it| it.parent.oid == parent.oid)
             .any(|it| {
@@ -110,9 +152,7 @@ impl Executor {
             let plan_context = PlanContext::new(&self.names(session_state, txn).await?.catalog);
             let run = Run::for_upkeep(plan_context, txn);
             let cx = Context::new(self, session_state, &run, txn);
-            let (links, firings) = cx.take_deferred();
-            cx.check(links).await?;
-            Box::pin(cx.fire_deferred(firings)).await?;
+            Box::pin(cx.work_off(cx.take_deferred())).await?;
         }
         Ok(())
     }
@@ -138,19 +178,13 @@ impl Context<'_> {
         let mut deferred = self.session_state.deferred.borrow_mut();
         let puts_off =
             |link: &Link| deferred.puts_off(link.reference.oid, link.reference.key.deferral);
-        let (mut later, now): (Vec<_>, Vec<_>) = links.into_iter().partition(puts_off);
-        if !later.is_empty() {
-            let (state, mut charge) = (deferred.state(), self.executor.memory.charge());
-            later.shrink_to_fit();
-            let bytes = size_of::<Lot>() + later.iter().map(Link::size_bytes).sum::<usize>();
-            state.bytes += bytes;
+        let (later, now): (Vec<_>, Vec<_>) = links.into_iter().partition(puts_off);
+        if let Some(lot) = Lot::new(later, self.executor) {
+            let state = deferred.state();
+            state.bytes += lot.charge.bytes();
             // There must be room for the copy of them all that is made to check them.
             self.hold(&mut Share::default(), state.bytes)?;
-            charge.set(bytes);
-            state.lots.push(Rc::new(Lot {
-                links: later,
-                _charge: charge,
-            }));
+            state.queue.add(lot);
         }
         Ok(now)
     }
@@ -165,24 +199,53 @@ impl Context<'_> {
                 None => (state.all, state.named) = (Some(timing), HashMap::default()),
             }
         }
-        let (links, firings) = self.take_deferred();
-        let (links, firings) = (self.defer(links)?, self.defer_firings(firings).await?);
-        self.check(links).await?;
-        self.fire_deferred(firings).await
+        let Queue { lots, firings } = self.take_deferred();
+        let (mut lots, mut firings) = (lots.into_iter().peekable(), firings.into_reader());
+        let mut due = Queue::default();
+        for passed in 0.. {
+            let links = as_now_defined(&self.run.catalog, &lots_at(&mut lots, passed));
+            if let Some(lot) = Lot::new(self.defer(links)?, self.executor) {
+                due.add(lot);
+            }
+            let Some(placed) = firings.next(self).await? else {
+                break;
+            };
+            self.defer_firing(placed, &mut due.firings).await?;
+        }
+        drop(firings);
+        self.work_off(due).await
     }
 
-    fn take_deferred(&self) -> (Vec<Link>, FiringList) {
+    fn take_deferred(&self) -> Queue {
         let mut deferred = self.session_state.deferred.borrow_mut();
         let state = deferred.state();
         state.bytes = 0;
-        let (lots, firings) = (
-            std::mem::take(&mut state.lots),
-            std::mem::take(&mut state.firings),
-        );
-        (
-            self.as_now_defined(lots.iter().flat_map(|lot| &lot.links)),
-            firings,
-        )
+        std::mem::take(&mut state.queue)
+    }
+
+    fn puts_off(&self, firing: &Firing) -> bool {
+        let deferred = self.session_state.deferred.borrow();
+        (firing.definition().deferral).is_some_and(|it| deferred.puts_off(firing.trigger, it))
+    }
+
+    /// Keeps a firing if it is put off, and otherwise adds it to `now`.
+    async fn defer_firing(
+        &self,
+        placed: (u64, Firing),
+        now: &mut FiringList,
+    ) -> Result<(), SqlError> {
+        let deferred = &self.session_state.deferred;
+        let pushed = match self.puts_off(&placed.1) {
+            true if base::planted!("forget-a-deferred-trigger") => return Ok(()),
+            true => deferred
+                .borrow_mut()
+                .state()
+                .queue
+                .firings
+                .push(self, placed),
+            false => now.push(self, placed),
+        };
+        pushed.await
     }
 
     /// Keeps those of `firings` that are put off, and returns the others.
@@ -190,36 +253,52 @@ impl Context<'_> {
         &self,
         firings: FiringList,
     ) -> Result<FiringList, SqlError> {
-        let deferred = &self.session_state.deferred;
-        let puts_off = |it: &Firing| {
-            (it.definition().deferral)
-                .is_some_and(|deferral| deferred.borrow().puts_off(it.trigger, deferral))
-        };
-        if !firings.kinds().any(puts_off) {
+        if !firings.kinds().any(|it| self.puts_off(it)) {
             return Ok(firings);
         }
         let (mut firings, mut now) = (firings.into_reader(), FiringList::default());
         while let Some(placed) = firings.next(self).await? {
-            let pushed = match puts_off(&placed.1) {
-                true if base::planted!("forget-a-deferred-trigger") => continue,
-                true => deferred.borrow_mut().state().firings.push(self, placed),
-                false => now.push(self, placed),
-            };
-            pushed.await?;
+            self.defer_firing(placed, &mut now).await?;
         }
         Ok(now)
     }
 
-    /// Leaves out those whose triggers have been dropped.
-    async fn fire_deferred(&self, firings: FiringList) -> Result<(), Failure> {
-        let mut firings = firings.into_reader();
-        while let Some((_, firing)) = firings.next(self).await? {
+    /// Makes the checks, and fires those triggers that have not been dropped.
+    async fn work_off(&self, Queue { lots, firings }: Queue) -> Result<(), Failure> {
+        if !firings.is_empty() {
+            let mut deferred = self.session_state.deferred.borrow_mut();
+            let due = &mut deferred.state().due;
+            due.retain(|it| it.strong_count() > 0);
+            due.extend(lots.iter().map(|it| Rc::downgrade(&it.1)));
+        }
+        let (mut lots, mut firings) = (lots.into_iter().peekable(), firings.into_reader());
+        for fired in 0.. {
+            if lots.peek().is_some_and(|it| it.0 == fired) {
+                self.check_lots(lots_at(&mut lots, fired)).await?;
+            }
+            let Some((_, firing)) = firings.next(self).await? else {
+                break;
+            };
             if self.run.catalog.trigger(firing.trigger).is_some() {
                 self.resume_write();
                 Box::pin(self.fire(&firing)).await?;
             }
         }
+        assert!(lots.next().is_none(), "each lot has had its turn");
         Ok(())
+    }
+
+    /// In a run of their own, since a trigger may have changed both rows and definitions.
+    async fn check_lots(&self, lots: Vec<Rc<Lot>>) -> Result<(), Failure> {
+        let (executor, session_state, mut txn) =
+            (self.executor, self.session_state, self.txn().await);
+        let catalog = executor.names(session_state, &txn).await?.catalog;
+        let links = as_now_defined(&catalog, &lots);
+        drop(lots);
+        let run = Run::for_upkeep(PlanContext::new(&catalog), &txn);
+        Context::new(executor, session_state, &run, &mut txn)
+            .check(links)
+            .await
     }
 
     /// A deferred trigger's rights count with the write that put it off. Those of the last statement need not.
@@ -230,25 +309,30 @@ impl Context<'_> {
         }
         draft.note_write();
     }
+}
 
-    /// Leaves out those whose foreign keys have been dropped, and adds those of each partition that has
-    /// since been detached from a child.
-    fn as_now_defined<'l>(&self, links: impl Iterator<Item = &'l Link>) -> Vec<Link> {
-        let (catalog, mut references) = (&self.run.catalog, HashMap::default());
-        let look_up = |then: &Reference| {
-            let copies = then.copies.iter().filter_map(|it| catalog.constraint(*it));
-            let detached = copies.filter(|(child, it)| !child.inherits(it.oid));
-            let all = catalog.constraint(then.oid).into_iter().chain(detached);
-            Vec::from_iter(
-                all.filter_map(|(child, it)| Reference::new(child, it, catalog).map(Rc::new)),
-            )
-        };
-        let mut renewed = Vec::new();
-        for link in links {
-            let now = (references.entry((link.reference.oid, link.reference.copies.as_slice())))
-                .or_insert_with(|| look_up(&link.reference));
-            renewed.extend(now.iter().map(|it| it.link(link.values.clone(), link.end)));
-        }
-        renewed
+/// Takes those that come after just this many `firings`.
+fn lots_at(lots: &mut Peekable<IntoIter<(u64, Rc<Lot>)>>, firings: u64) -> Vec<Rc<Lot>> {
+    std::iter::from_fn(|| Some(lots.next_if(|it| it.0 == firings)?.1)).collect()
+}
+
+/// Leaves out the links whose foreign keys have been dropped, and adds those of each partition that has
+/// since been detached from a child.
+fn as_now_defined(catalog: &Catalog, lots: &[Rc<Lot>]) -> Vec<Link> {
+    let mut references = HashMap::default();
+    let look_up = |then: &Reference| {
+        let copies = then.copies.iter().filter_map(|it| catalog.constraint(*it));
+        let detached = copies.filter(|(child, it)| !child.inherits(it.oid));
+        let all = catalog.constraint(then.oid).into_iter().chain(detached);
+        Vec::from_iter(
+            all.filter_map(|(child, it)| Reference::new(child, it, catalog).map(Rc::new)),
+        )
+    };
+    let mut renewed = Vec::new();
+    for link in lots.iter().flat_map(|it| &it.links) {
+        let now = (references.entry((link.reference.oid, link.reference.copies.as_slice())))
+            .or_insert_with(|| look_up(&link.reference));
+        renewed.extend(now.iter().map(|it| it.link(link.values.clone(), link.end)));
     }
+    renewed
 }

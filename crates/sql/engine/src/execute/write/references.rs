@@ -5,10 +5,11 @@
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::mem;
+use std::rc::Rc;
 use std::slice::from_ref;
 
 use base::{HashMap, HashSet, Key};
-use catalog::ReferentialAction;
+use catalog::{ReferentialAction, Table, TriggerEvent, TriggerLevel, TriggerTiming};
 use coordinator::{Change, Isolation, Written};
 use planner::{Batch, Departure, End, Link, Node, PlanContext};
 use types::{SqlError, SqlState, Value, key};
@@ -101,8 +102,25 @@ impl Context<'_> {
                     }
                 }
             }
+            if alike[0].action() != ReferentialAction::Restrict
+                && self.may_thwart_actions(&alike[0].link.reference.child)
+                && Box::pin(self.with_child(&Vec::from_iter(links())))
+                    .await?
+                    .is_some()
+            {
+                self.doubt(links())?;
+            }
         }
         Ok(())
+    }
+
+    /// Whether a trigger could skip the change to one of its rows, or put the row's old values back.
+    fn may_thwart_actions(&self, child: &Rc<Table>) -> bool {
+        let mut triggers = (self.run.catalog.with_descendants(child)).flat_map(|it| &it.triggers);
+        triggers.any(|it| {
+            (it.timing, it.level) == (TriggerTiming::Before, TriggerLevel::Row)
+                && it.events.iter().any(|it| *it != TriggerEvent::Insert)
+        })
     }
 
     /// The child's defaults and checks are its owner's code, and so run with its owner's rights.

@@ -89,6 +89,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         for (&column, value) in assigned.iter().zip(values) {
             new[column] = value;
         }
+        let assigned = &*home.columns(&self.write.assigned);
         self.refuse_if_changed(home, old, "updated")?;
         if self.is_reentrant()
             && !Box::pin(self.fire_before(home, Some(old), Some(&mut new), assigned)).await?
@@ -100,9 +101,9 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         if home.is_left_by(&new)? {
             return Box::pin(self.move_row(home, old, new)).await;
         }
-        // As in PostgreSQL, an upsert works out every generated column again.
+        // As in PostgreSQL, an upsert or a MERGE works out every generated column again.
         let kept = match self.write.method {
-            Method::Insert(_) => Vec::new(),
+            Method::Insert(_) | Method::Merge(..) => Vec::new(),
             _ => home.target.kept_by_update(assigned),
         };
         kept.iter().for_each(|&at| new[at] = old[at].clone());

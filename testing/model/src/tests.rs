@@ -56,15 +56,23 @@ fn a_swap_of_voters_survives_an_old_disk_and_an_election() {
 }
 
 #[test]
-fn without_any_one_rule_a_swap_of_voters_is_unsafe() {
-    for rule in [
-        SwapRule::SwapsAreAnnounced,
-        SwapRule::AnswersNameWitnesses,
-        SwapRule::OnlyLearnersCopyWhileAsking,
-        SwapRule::FormerElectorsAreWitnesses,
-    ] {
-        assert_needs(REPLACEMENT, rule);
-    }
+fn a_swap_of_voters_is_unsafe_unless_it_is_announced() {
+    assert_needs(REPLACEMENT, SwapRule::SwapsAreAnnounced);
+}
+
+#[test]
+fn a_swap_of_voters_is_unsafe_unless_answers_name_witnesses() {
+    assert_needs(REPLACEMENT, SwapRule::AnswersNameWitnesses);
+}
+
+#[test]
+fn a_swap_of_voters_is_unsafe_unless_only_learners_copy_while_asking() {
+    assert_needs(REPLACEMENT, SwapRule::OnlyLearnersCopyWhileAsking);
+}
+
+#[test]
+fn a_swap_of_voters_is_unsafe_unless_former_electors_are_witnesses() {
+    assert_needs(REPLACEMENT, SwapRule::FormerElectorsAreWitnesses);
 }
 
 #[test]

@@ -228,6 +228,7 @@ proptest! {
 
 const VICTIM_FOLDER: &str = "VICTIM_FOLDER";
 const VICTIM_MEMORY_BYTES: usize = 4 << 20;
+const BLIND_KILLS: usize = 20;
 /// Holds, in every space, how many batches have been written.
 const COUNTER: GroupId = GroupId(16);
 
@@ -257,8 +258,13 @@ fn write_until_killed(folder: &Path) -> ! {
     }
 }
 
-/// Kills a copy of this program at any moment, and returns the last count that it had flushed.
-fn run_and_kill(folder: &Path, random: &mut Rng) -> u64 {
+fn is_half_taken(folder: &Path) -> bool {
+    let waiting = fs::read_dir(folder.join("store/ready")).map_or(0, Iterator::count);
+    (1..Space::ALL.len()).contains(&waiting)
+}
+
+/// Kills a copy of this program at any moment that `is_apt`, and returns the last count that it had flushed.
+fn run_and_kill(folder: &Path, random: &mut Rng, is_apt: impl Fn() -> bool) -> u64 {
     let mut victim = Command::new(env::current_exe().unwrap());
     victim.args(["a_killed_process", "--nocapture"]);
     victim.env(VICTIM_FOLDER, folder).stdout(Stdio::piped());
@@ -269,12 +275,17 @@ fn run_and_kill(folder: &Path, random: &mut Rng) -> u64 {
     let first = flushed.next().expect("the victim flushes");
     drop(starting);
     thread::sleep(Duration::from_micros(random.u64(..100_000)));
+    while !is_apt() {
+        assert_eq!(victim.try_wait().unwrap(), None);
+        thread::yield_now();
+    }
     victim.kill().unwrap();
     victim.wait().unwrap();
     flushed.last().unwrap_or(first)
 }
 
-/// It goes on until several kills have fallen between one space's file and the next.
+/// It goes on until several kills have fallen between one space's file and the next. After the first
+/// [`BLIND_KILLS`] they are aimed there, so that its length is not left to chance.
 #[test]
 fn a_killed_process_leaves_whole_batches_and_all_that_was_flushed() {
     if let Some(folder) = env::var_os(VICTIM_FOLDER) {
@@ -282,10 +293,10 @@ fn a_killed_process_leaves_whole_batches_and_all_that_was_flushed() {
     }
     let (folder, random) = (TempDir::new().unwrap(), &mut Rng::new());
     let (mut twin, mut count, mut half_taken) = (Twin::default(), 0, 0);
-    for _ in 0..500 {
-        let flushed = run_and_kill(folder.path(), random);
-        let waiting = fs::read_dir(folder.path().join("store/ready")).map_or(0, Iterator::count);
-        half_taken += usize::from((1..Space::ALL.len()).contains(&waiting));
+    for kills in 1..=500 {
+        let is_apt = || kills <= BLIND_KILLS || is_half_taken(folder.path());
+        let flushed = run_and_kill(folder.path(), random, is_apt);
+        half_taken += usize::from(is_half_taken(folder.path()));
 
         let disk = open(folder.path(), VICTIM_MEMORY_BYTES);
         let kept = batches_kept(&disk);
@@ -293,7 +304,7 @@ fn a_killed_process_leaves_whole_batches_and_all_that_was_flushed() {
         (count + 1..=kept).for_each(|seed| drop(twin.draw_batch(seed, seed)));
         count = kept;
         twin.assert_matches([&*disk.store; 2], random);
-        if half_taken == 5 {
+        if kills >= BLIND_KILLS && half_taken >= 5 {
             return;
         }
     }

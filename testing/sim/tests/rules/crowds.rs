@@ -117,6 +117,21 @@ fn a_crowd_that_the_row_cannot_serve_in_time_is_refused_and_leaves_no_trace() {
 }
 
 #[test]
+fn nobody_in_a_crowd_is_refused_before_two_seconds_whenever_it_came() {
+    tell(async |bank| {
+        let mut crowd = tellers(bank, 200).await;
+        let tries = (0..).zip(&mut crowd).map(async |(place, teller)| {
+            bank.sim.sleep(place * MILLISECOND).await;
+            let began = bank.sim.now();
+            let refusal = hold_bob(bank, teller, 30 * MILLISECOND).await.err();
+            refusal.map(|_| bank.sim.now() - began)
+        });
+        let soonest = join_all(tries).await.into_iter().flatten().min().unwrap();
+        assert!(soonest >= 2 * SECOND, "one was refused after {soonest:?}");
+    });
+}
+
+#[test]
 fn a_crowd_behind_one_long_transaction_waits_for_as_long_as_it_takes() {
     tell(async |bank| {
         let (mut long, mut crowd) = (bank.teller().await, tellers(bank, 150).await);

@@ -76,7 +76,7 @@ pub struct Vigil {
 }
 
 impl Queue {
-    /// Is called once a sweep for each waiter. Returns for how many it has seen the queue moving.
+    /// Is called once a sweep for each waiter. Returns for how many whole ones it has seen the queue moving.
     pub fn watch(&self, participant: &Participant) -> u32 {
         let mut vigil = participant.waiting.vigil.get();
         vigil.sweeps_since_turn = STILL_SWEEPS.min(vigil.sweeps_since_turn + 1);
@@ -84,7 +84,8 @@ impl Queue {
             vigil.moving_sweeps += mem::take(&mut vigil.sweeps_since_turn);
         }
         participant.waiting.vigil.set(vigil);
-        vigil.moving_sweeps
+        // The waiter may have come just before its first sweep.
+        vigil.moving_sweeps.saturating_sub(1)
     }
 
     pub fn len(&self) -> usize {

@@ -118,12 +118,14 @@ fn a_snapshot_that_the_client_knows_stays_where_it_is() {
 }
 
 #[test]
-fn a_cursor_that_was_declared_before_reads_at_the_new_snapshot() {
+fn a_cursor_that_was_declared_before_keeps_the_snapshot() {
     tell(async |bank| {
         let declare = "DECLARE c CURSOR FOR SELECT balance FROM accounts WHERE id = carol";
         let mut teller = overtaken(bank, declare, &[Bob, Carol]).await;
-        teller.add(Bob, 1).await.unwrap();
-        assert_eq!(teller.run("FETCH c").await.unwrap().integers(), [[105]]);
+        teller.run("SAVEPOINT before").await.unwrap();
+        assert_eq!(teller.add(Bob, 1).await.unwrap_err().state(), Some("40001"));
+        teller.run("ROLLBACK TO before").await.unwrap();
+        assert_eq!(teller.run("FETCH c").await.unwrap().integers(), [[100]]);
     });
 }
 

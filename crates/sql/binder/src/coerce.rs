@@ -5,7 +5,7 @@ use types::{Expr, Modifier, Operation, Pattern, Service, SqlError, SqlState, Typ
 
 use crate::scope::{Clause, Scope, Typed};
 use crate::{Bound, TimeLiterals};
-use catalog::Column;
+use catalog::{Column, Guards};
 use parser::ast::{Expression, Literal, TypeName};
 
 /// Reads a literal that is to be an interval, whose fields say what a bare number counts, and what is kept.
@@ -118,9 +118,7 @@ impl Scope<'_> {
                 .evaluate_alone(&[])?,
             Type::Composite(_) => {
                 let value = self.template(ty)?.finish_input(ty, &value, &style)?;
-                if self.views.defines_a_body() {
-                    self.note_literal(text, ty, &Value::Null);
-                }
+                self.note_literal(text, ty, &value);
                 let mut constant = Expr::Constant(value);
                 self.mark_type(&mut constant, ty);
                 return self.check_input(constant.guarded(ty, self.resolver.field_guards(ty)));
@@ -245,6 +243,7 @@ impl Scope<'_> {
                 .read_as_domain(typed, (to, modifier))?
                 .deriving(collation));
         }
+        let guards = self.guards_for(&typed, (to, modifier), Guards::Validated);
         let fields = typed.modifier.filter(|_| to.scalar() == Type::Record);
         let (collation, base) = (typed.collation, self.resolver.base_modifier(to, modifier));
         let mut expr = match (typed.ty, to, base) {
@@ -258,7 +257,7 @@ impl Scope<'_> {
         if let Some(base) = base {
             expr = Expr::Apply(Operation::Cut(to, base), vec![expr]);
         }
-        expr = self.resolver.constrain(expr, to, modifier);
+        expr = self.resolver.constrain_by(guards, expr, (to, modifier));
         Ok(Typed {
             modifier: modifier.or(fields),
             ..Typed::new(expr, to).deriving(collation)
@@ -327,6 +326,16 @@ impl Scope<'_> {
 
     /// Makes a value fit to be stored in `column`.
     pub fn assign(&mut self, typed: Typed, column: &Column) -> Bound<Expr> {
+        self.assign_rechecking(Guards::Validated, typed, column)
+    }
+
+    /// The same, where a value that is of the column's domain already is held only to `again`.
+    pub fn assign_rechecking(
+        &mut self,
+        again: Guards,
+        typed: Typed,
+        column: &Column,
+    ) -> Bound<Expr> {
         let Column {
             name, ty, modifier, ..
         } = column;
@@ -334,6 +343,7 @@ impl Scope<'_> {
         if self.is_read_by_domain(&typed, (*ty, *modifier)) {
             return Ok(self.read_as_domain(typed, (*ty, *modifier))?.expr);
         }
+        let guards = self.guards_for(&typed, (*ty, *modifier), again);
         let typed = read_by_fields(typed, *ty, base)?;
         let expr = self.convert_for_storage(typed, *ty, |from| {
             mismatch(format!(
@@ -341,6 +351,19 @@ impl Scope<'_> {
             ))
             .with_hint("You will need to rewrite or cast the expression.")
         })?;
-        Ok((self.resolver).constrain(fit(expr, *ty, base), *ty, *modifier))
+        Ok((self.resolver).constrain_by(guards, fit(expr, *ty, base), (*ty, *modifier)))
+    }
+
+    /// A stored expression has them all, as it would after the next `ALTER DOMAIN`.
+    fn guards_for(
+        &self,
+        typed: &Typed,
+        (ty, modifier): catalog::FullType,
+        again: Guards,
+    ) -> Guards {
+        let is_spared = (typed.ty, typed.modifier) == (Some(ty), modifier)
+            && !matches!(self.clause(), Clause::Stored(_))
+            && !self.resolver.keeps_old_results();
+        if is_spared { again } else { Guards::All }
     }
 }

@@ -173,6 +173,16 @@ impl Resolver {
         self.types(ty, modifier).constrain(value, ty, modifier)
     }
 
+    pub fn constrain_by(
+        &self,
+        which: catalog::Guards,
+        value: Expr,
+        (ty, modifier): FullType,
+    ) -> Expr {
+        self.types(ty, modifier)
+            .constrain_by(which, value, (ty, modifier))
+    }
+
     /// The OID of a type, if that is a domain or an array of one.
     pub fn domain_oid(&self, ty: Type, modifier: Option<Modifier>) -> Option<Oid> {
         let catalog = self.types(ty, modifier);

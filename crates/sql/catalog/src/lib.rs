@@ -74,7 +74,7 @@ pub use sequence::{Owner, Sequence};
 pub use table::{AdmittedRow, Gate, Persistence, Table, Version};
 pub use trigger::{Firing, Trigger, TriggerEvent, TriggerLevel, TriggerTiming};
 pub use truncation::{Emptied, Reached};
-pub use typing::FullType;
+pub use typing::{FullType, Guards};
 pub use user_type::{Domain, Form, Label, UserType};
 pub use verifier::Verifier;
 pub use view::{View, ViewColumn, ViewLiteral, ViewRow, ViewSource, ViewType};

@@ -27,6 +27,15 @@ impl Object {
     }
 }
 
+/// Which of its domain's constraints a value is held to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Guards {
+    All,
+    /// All but those that are `NOT VALID`, which an older value of the domain may break.
+    Validated,
+    None,
+}
+
 impl Catalog {
     /// The user type, table or view that has this name as a type.
     pub fn type_in(&self, schema: Oid, name: &str) -> Option<Object> {
@@ -140,23 +149,37 @@ impl Catalog {
 
     /// `value`, which fails unless it meets the constraints of the type, if that is a domain or an array of one.
     pub fn constrain(&self, value: Expr, ty: Type, modifier: Option<Modifier>) -> Expr {
+        self.constrain_by(Guards::All, value, (ty, modifier))
+    }
+
+    pub fn constrain_by(&self, which: Guards, value: Expr, (ty, modifier): FullType) -> Expr {
         let Some(domain) = modifier.filter(|_| self.domain_of(ty, modifier).is_some()) else {
             return value;
         };
-        let operands = [value].into_iter().chain(self.guards(ty, modifier));
+        let operands = [value]
+            .into_iter()
+            .chain(self.some_guards(which, (ty, modifier)));
         Expr::Apply(Operation::Guarded(ty, domain), operands.collect())
     }
 
     /// In PostgreSQL's order: those of the base first, and then by name.
     pub fn guards(&self, ty: Type, modifier: Option<Modifier>) -> Vec<Expr> {
-        let Some((named, domain)) = self.domain_of(ty, modifier) else {
+        self.some_guards(Guards::All, (ty, modifier))
+    }
+
+    fn some_guards(&self, which: Guards, (ty, modifier): FullType) -> Vec<Expr> {
+        let Some((named, domain)) = self
+            .domain_of(ty, modifier)
+            .filter(|_| which != Guards::None)
+        else {
             return Vec::new();
         };
-        let mut guards = self.guards(domain.ty, domain.modifier);
+        let mut guards = self.some_guards(which, (domain.ty, domain.modifier));
         if domain.is_not_null {
             guards.insert(0, domain.guard(&named.name, None));
         }
         let mut checks = Vec::from_iter(&domain.constraints);
+        checks.retain(|it| it.is_validated || which == Guards::All);
         checks.sort_by_key(|it| &it.name);
         guards.extend(
             checks

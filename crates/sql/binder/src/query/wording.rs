@@ -89,7 +89,10 @@ impl Scope<'_> {
     }
 
     pub fn note_literal(&mut self, text: &str, ty: Type, value: &Value) {
-        if let Some(choices) = &mut self.choices {
+        let is_row = ty.scalar().is_row();
+        // Of a row's literal a body keeps only the type, and a view nothing.
+        let is_kept = !is_row || self.views.defines_a_body();
+        if is_kept && let Some(choices) = &mut self.choices {
             choices.literals.push((text.to_owned(), ty));
         }
         if !matches!(self.views, Views::Defining(_)) {
@@ -106,9 +109,11 @@ impl Scope<'_> {
         let uses = self.wording.literals.entry(text.to_owned()).or_default();
         uses.spellings.insert(match TimeLiterals::of(ty, text) {
             TimeLiterals::Absolute => text.to_owned(),
+            _ if is_row && !holds_a_time(value) => text.to_owned(),
             _ => value.to_string(),
         });
-        if uses.readings.iter().all(|(known, _)| *known != ty) {
+        if is_kept && uses.readings.iter().all(|(known, _)| *known != ty) {
+            let value = if is_row { &Value::Null } else { value };
             uses.readings.push((ty, value.clone()));
         }
     }
@@ -163,6 +168,15 @@ impl Scope<'_> {
         if matches!(self.views, Views::Defining(_)) {
             self.wording.whole_rows.insert(relation.to_owned());
         }
+    }
+}
+
+fn holds_a_time(value: &Value) -> bool {
+    match value {
+        Value::Date(_) | Value::Time(_) | Value::Timestamp(_) | Value::TimestampTz(_) => true,
+        Value::Array(array) => array.elements().iter().any(holds_a_time),
+        Value::Record(record) => record.values().iter().any(holds_a_time),
+        _ => false,
     }
 }
 
@@ -234,7 +248,7 @@ impl Wording {
                 return Err(SqlError::unsupported(feature).with_hint(hint));
             };
             if spelling != text {
-                settled.replace_range(span, &format!("'{spelling}'"));
+                settled.replace_range(span, &format!("'{}'", spelling.replace('\'', "''")));
             }
         }
         Ok(settled)

@@ -270,7 +270,10 @@ impl Scope<'_> {
         patterns: &[Pattern],
         arguments: &[Typed],
     ) -> Option<Modifier> {
-        domain_for(wanted, &self.domains_given(patterns, arguments))
+        // The library reads a literal as the base type, so the result may break the domain's checks.
+        let mut given = patterns.iter().zip(arguments);
+        let is_checked = given.all(|(pattern, it)| it.ty.is_some() || !pattern.is_tied_to(wanted));
+        domain_for(wanted, &self.domains_given(patterns, arguments)).filter(|_| is_checked)
     }
 
     fn fit_argument(
@@ -283,7 +286,7 @@ impl Scope<'_> {
             modifier,
             ..Column::new(&parameter.name, ty)
         };
-        self.assign(value, &column)
+        self.assign_rechecking(catalog::Guards::None, value, &column)
     }
 
     /// The array of a VARIADIC parameter. Each element is held to the domain of that, if it has one.

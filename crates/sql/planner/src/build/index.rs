@@ -115,8 +115,9 @@ pub(super) fn matched(stored: &Expr, asked: &Expr) -> Option<Vec<Expr>> {
             )])
         }
         // A dump repeats the length of a domain inside a cast to it.
-        (Expr::Apply(types::Operation::Guarded(..), _), _)
-            if stored.with_plain_casts() == asked.with_plain_casts() =>
+        // Guards change no value, and a query leaves them off one that has its domain already.
+        (Expr::Apply(a @ types::Operation::Guarded(..), stored), Expr::Apply(b, asked))
+            if a == b && stored[0].with_plain_casts() == asked[0].with_plain_casts() =>
         {
             Some(Vec::new())
         }

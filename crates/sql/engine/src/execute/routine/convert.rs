@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use binder::ValueType;
-use types::{Field, Record, SqlError, SqlState, Type, Value};
+use types::{Field, Modifier, Record, SqlError, SqlState, Type, Value};
 
 use super::blind::Needed;
 use super::nested::Source;
@@ -51,12 +51,12 @@ pub(super) fn check_structure(
     Err(mismatch(message).with_detail(detail))
 }
 
-/// Whether `value` is a null that is of the wanted domain already, as an outer join's is.
-/// As in PostgreSQL, that is not checked again, so NOT NULL lets it pass.
-pub(super) fn is_null_of(wanted: &ValueType, value: &Value, column: &ResultColumn) -> bool {
-    value.is_null()
-        && wanted.modifier.is_some()
-        && (column.ty, column.modifier) == (wanted.ty, wanted.modifier)
+/// The type of a result's only column, with its modifier or domain, and those of its fields.
+pub(super) fn full_type(only: &ResultColumn, description: &binder::Description) -> ValueType {
+    ValueType {
+        field_modifiers: description.field_modifiers.clone(),
+        ..ValueType::new(only.ty, only.modifier)
+    }
 }
 
 /// `wanted`, without the modifiers and domains of the fields at the places that `is_spared`.
@@ -85,22 +85,37 @@ impl Nest<'_> {
         Ok((invocation.catalog.reshape(&value, ty, &now)?, ty))
     }
 
+    /// As in PostgreSQL, a value that is of the wanted domain already is not checked again. It may be
+    /// an outer join's null, or be older than a check that is `NOT VALID`.
     pub(super) async fn convert(
         &mut self,
-        (value, from): Typed,
+        (value, from): (Value, impl Into<ValueType>),
         to: &ValueType,
     ) -> Result<Value, Failure> {
-        match to.modifier.is_none() && (from == to.ty || value.is_null()) {
+        let from: ValueType = from.into();
+        let is_fit = match to.modifier {
+            None => from.ty == to.ty || value.is_null(),
+            Some(modifier) => {
+                let is_spared = || {
+                    modifier.as_domain().is_some()
+                        && self.session_state.calls.rules() == catalog::Rules::Present
+                };
+                (from.ty, from.modifier) == (to.ty, to.modifier) && (value.is_null() || is_spared())
+            }
+        };
+        match is_fit {
             true => Ok(value),
-            false => Box::pin(self.convert_in_earnest((value, from), to)).await,
+            false => Box::pin(self.convert_in_earnest(value, from, to)).await,
         }
     }
 
     async fn convert_in_earnest(
         &mut self,
-        (value, from): Typed,
+        value: Value,
+        from: ValueType,
         to: &ValueType,
     ) -> Result<Value, Failure> {
+        let (modifiers, from) = (from.field_modifiers.as_deref(), from.ty);
         match (&value, to.ty) {
             (Value::Record(_), Type::Record) => return Ok(value),
             (_, Type::Record) => {
@@ -113,7 +128,11 @@ impl Nest<'_> {
                     && let Some(fields) = binder::fields_of(&*self.catalog().await?, ty) =>
             {
                 let row = self
-                    .convert_row(record.fields(), record.values().to_vec(), &fields)
+                    .convert_row(
+                        (record.fields(), modifiers),
+                        record.values().to_vec(),
+                        &fields,
+                    )
                     .await?;
                 return self.convert((row, ty), to).await;
             }
@@ -142,17 +161,22 @@ impl Nest<'_> {
     /// By position. As in PL/pgSQL, values that are left over are dropped, and any that lack are null.
     pub(super) async fn convert_row(
         &mut self,
-        given: &[Field],
+        (given, modifiers): (&[Field], Option<&[Option<Modifier>]>),
         values: Row,
         wanted: &[(String, ValueType)],
     ) -> Result<Value, Failure> {
+        let modifier = |place: usize| *modifiers?.get(place)?;
+        let types = given
+            .iter()
+            .enumerate()
+            .map(|(place, it)| ValueType::new(it.ty, modifier(place)));
         let (mut given, mut converted) = (
-            values.into_iter().zip(given.iter().map(|it| it.ty)),
+            values.into_iter().zip(types),
             Row::with_capacity(wanted.len()),
         );
         for (_, ty) in wanted {
             converted.push(
-                self.convert(given.next().unwrap_or((Value::Null, ty.ty)), ty)
+                self.convert(given.next().unwrap_or((Value::Null, ty.ty.into())), ty)
                     .await?,
             );
         }

@@ -7,7 +7,7 @@ use types::{Function, Record, SqlError, SqlState, Type, Value};
 
 use super::blind::Needed;
 use super::cache::Site;
-use super::convert::{Typed, fields, is_null_of, sparing};
+use super::convert::{Typed, fields, full_type, sparing};
 use super::nested::{Outcome, Source, numbered};
 use super::{Invocation, Nest, Paused, Rows, Variable, in_context};
 use crate::Failure;
@@ -119,20 +119,19 @@ impl Nest<'_> {
                         .is_none_or(|it| it.len() != 1 || it[0].1.ty != ty)
         };
         let columns = last.description.columns.as_deref().unwrap_or_default();
+        let modifiers = Vec::from_iter(columns.iter().map(|it| it.modifier));
         for mut row in last.rows {
             let value = match (columns, &invocation.fields) {
-                ([only], _) if is_null_of(returns, &row[0], only) => Value::Null,
                 ([only], _) if is_whole(only.ty) => {
                     let value = self
                         .for_caller((row.swap_remove(0), only.ty), invocation)
                         .await?;
-                    self.as_result(value, invocation).await?
+                    self.as_result((value.0, full_type(only, &last.description)), invocation)
+                        .await?
                 }
                 (_, Some(wanted)) if wanted.len() == given.len() => {
-                    let wanted = sparing(wanted, |at| {
-                        is_null_of(&wanted[at].1, &row[at], &columns[at])
-                    });
-                    self.convert_row(&given, row, &wanted).await?
+                    self.convert_row((&given, Some(&modifiers)), row, wanted)
+                        .await?
                 }
                 (_, None) if returns.is_row() => Record::new(given.clone(), row)?.into(),
                 _ => return Err(wrong_result(invocation).into()),
@@ -145,7 +144,7 @@ impl Nest<'_> {
     /// Converts a value that a routine returns.
     pub(super) async fn as_result(
         &mut self,
-        value: Typed,
+        value: (Value, ValueType),
         invocation: &Invocation,
     ) -> Result<Value, Failure> {
         match (&value.0, &invocation.fields) {
@@ -158,8 +157,12 @@ impl Nest<'_> {
             (Value::Record(record), Some(wanted)) if invocation.returns.ty == Type::Record => {
                 // PostgreSQL takes only fields that have their domains already, and so checks no null.
                 let wanted = sparing(wanted, |at| record.values()[at].is_null());
-                self.convert_row(record.fields(), record.values().to_vec(), &wanted)
-                    .await
+                self.convert_row(
+                    (record.fields(), value.1.field_modifiers.as_deref()),
+                    record.values().to_vec(),
+                    &wanted,
+                )
+                .await
             }
             _ => self.convert(value, &invocation.returns).await,
         }
@@ -212,7 +215,10 @@ impl Nest<'_> {
                 // The call has checked its arguments.
                 let input = match input.0.is_null() {
                     true => Value::Null,
-                    false => self.convert(input, ty).await?,
+                    false => {
+                        self.convert((input.0, ValueType::new(input.1, ty.modifier)), ty)
+                            .await?
+                    }
                 };
                 arguments.push(Variable::new(input, ty.clone()));
             }

@@ -133,7 +133,8 @@ impl<'i> Interpreter<'i, '_> {
         slice: usize,
         array: &Sql,
     ) -> Ending<'i> {
-        let elements = match self.evaluate(array).await? {
+        let (array, whole) = super::queries::only_value_in_full(self.run_sql(array, 2).await?)?;
+        let elements = match (array, whole.ty) {
             (Value::Array(array), ty) => slices(&array, ty, slice)?,
             (Value::Null, _) => {
                 return Err(null_not_allowed("FOREACH expression must not be null"));
@@ -148,7 +149,16 @@ impl<'i> Interpreter<'i, '_> {
         let has_elements = !elements.is_empty();
         for element in elements {
             match (targets, &element.0) {
-                ([only], _) => self.assign(only, element).await?,
+                ([only], _) => {
+                    self.assign(
+                        only,
+                        (
+                            element.0,
+                            ValueType::new(element.1, whole.modifier.filter(|_| slice == 0)),
+                        ),
+                    )
+                    .await?
+                }
                 (_, Value::Record(it)) => {
                     let ty = ValueType {
                         fields: Some(it.fields().clone()),

@@ -11,7 +11,7 @@ use types::{Collation, SqlError, SqlState, Type, Value};
 use super::super::blind::Needed;
 use super::{Interpreter, null_not_allowed};
 use crate::execute::routine::cache::{Code, Compiled};
-use crate::execute::routine::convert::{Typed, fields, is_null_of};
+use crate::execute::routine::convert::{Typed, full_type};
 use crate::execute::routine::nested::{Outcome, Source, numbered};
 use crate::execute::routine::{Variable, in_context};
 use crate::execute::trigger::Firing;
@@ -21,12 +21,12 @@ fn syntax_error(message: impl std::convert::Into<String>) -> Failure {
     SqlError::new(SqlState::SYNTAX_ERROR, message).into()
 }
 
-/// Whether an expression has given a [null that needs no check](is_null_of).
-pub(super) fn gives_null_of(wanted: &ValueType, outcome: &Outcome) -> bool {
-    match (outcome.columns(), outcome.rows.as_slice()) {
-        (Some([only]), [row]) => is_null_of(wanted, &row[0], only),
-        _ => false,
-    }
+/// As [`only_value`], with all that is known of its type.
+pub(super) fn only_value_in_full(outcome: Outcome) -> Result<(Value, ValueType), Failure> {
+    let first = outcome.columns().and_then(<[_]>::first);
+    let full = first.map(|it| full_type(it, &outcome.description));
+    let (value, ty) = only_value(outcome)?;
+    Ok((value, full.unwrap_or(ty.into())))
 }
 
 pub(super) fn only_value(outcome: Outcome) -> Result<Typed, Failure> {
@@ -367,7 +367,7 @@ impl Interpreter<'_, '_> {
 
     /// Calls a procedure whose arguments have been evaluated, and stores its outputs.
     async fn call(&mut self, sql: &Sql, call: Outcome) -> Result<(), Failure> {
-        let columns = fields(call.columns().unwrap_or_default());
+        let columns = call.columns().unwrap_or_default().to_vec();
         let outputs = self.nest.inner().call_procedure(call.rows).await;
         for ((slot, value), column) in outputs
             .map_err(|it| in_context(it, format!("SQL statement \"{}\"", sql.text)))?
@@ -381,8 +381,11 @@ impl Interpreter<'_, '_> {
                 ))
             };
             let slot = slot.filter(|it| !self.program.variables[*it].is_constant);
-            self.store(slot.ok_or_else(unwritable)?, (value, column.ty))
-                .await?;
+            self.store(
+                slot.ok_or_else(unwritable)?,
+                (value, ValueType::new(column.ty, column.modifier)),
+            )
+            .await?;
         }
         Ok(())
     }

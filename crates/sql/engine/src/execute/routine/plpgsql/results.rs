@@ -7,7 +7,7 @@ use super::super::Variable;
 use super::super::blind::Needed;
 use super::super::nested::Outcome;
 use super::Interpreter;
-use super::queries::{gives_null_of, only_value};
+use super::queries::only_value_in_full;
 use crate::Failure;
 use crate::LateRows;
 use crate::execute::routine::Invocation;
@@ -81,11 +81,11 @@ impl Interpreter<'_, '_> {
 
     async fn add_value(&mut self, outcome: Outcome) -> Result<(), Failure> {
         let invocation = self.invocation.expect("a DO returns nothing");
-        if !invocation.returns.is_row() && gives_null_of(&invocation.returns, &outcome) {
-            return self.push_result(Value::Null);
-        }
-        let value = only_value(outcome)?;
-        let value = self.nest.for_caller(value, invocation).await?;
+        let (value, ty) = only_value_in_full(outcome)?;
+        let value = (
+            self.nest.for_caller((value, ty.ty), invocation).await?.0,
+            ty,
+        );
         match (&value.0, &invocation.fields) {
             (Value::Record(it), Some(wanted)) => check_structure(
                 it.fields(),

@@ -5,12 +5,12 @@ use catalog::RoutineType;
 use parser::ast::plpgsql::{DeclaredType, Part, Slot, Sql, Target};
 use types::{Expr, Field, Operation, Record, SqlError, Type, Value};
 
-use super::queries::only_value;
+use super::queries::only_value_in_full;
 use super::{Interpreter, null_not_allowed};
 use crate::Failure;
 use crate::execute::Row;
 use crate::execute::routine::Variable;
-use crate::execute::routine::convert::{Typed, mismatch};
+use crate::execute::routine::convert::mismatch;
 
 impl Interpreter<'_, '_> {
     pub(super) fn take_arguments(&mut self) -> Result<(), Failure> {
@@ -124,7 +124,7 @@ impl Interpreter<'_, '_> {
         }
         let outcome = self.run_sql(value, 2).await?;
         let modifiers = outcome.description.field_modifiers.clone();
-        self.assign(target, only_value(outcome)?).await?;
+        self.assign(target, only_value_in_full(outcome)?).await?;
         if target.path.is_empty() {
             self.keep_modifiers(target.slot, modifiers);
         }
@@ -168,10 +168,16 @@ impl Interpreter<'_, '_> {
         }
     }
 
-    pub(super) async fn store(&mut self, slot: Slot, (value, from): Typed) -> Result<(), Failure> {
+    pub(super) async fn store(
+        &mut self,
+        slot: Slot,
+        (value, from): (Value, impl Into<ValueType>),
+    ) -> Result<(), Failure> {
+        let full: ValueType = from.into();
+        let from = full.ty;
         let value = self
             .nest
-            .convert((value, from), &self.declared[slot])
+            .convert((value, full), &self.declared[slot])
             .await?;
         let variable = &self.program.variables[slot];
         match &value {
@@ -201,8 +207,9 @@ impl Interpreter<'_, '_> {
     pub(super) async fn assign(
         &mut self,
         Target { slot, path }: &Target,
-        value: Typed,
+        (value, ty): (Value, impl Into<ValueType>),
     ) -> Result<(), Failure> {
+        let value: (Value, ValueType) = (value, ty.into());
         if path.is_empty() {
             return self.store(*slot, value).await;
         }
@@ -233,7 +240,7 @@ impl Interpreter<'_, '_> {
         &mut self,
         slot: Slot,
         subscript: &Sql,
-        value: Typed,
+        value: (Value, ValueType),
     ) -> Result<(), Failure> {
         let ValueType { ty, modifier, .. } = self.variables[slot].ty;
         let subscript = self.evaluate(subscript).await?;
@@ -259,7 +266,7 @@ impl Interpreter<'_, '_> {
         slot: Slot,
         whole: Variable,
         path: &[Part],
-        value: Typed,
+        value: (Value, ValueType),
     ) -> Result<Value, Failure> {
         match path {
             [] => self.nest.convert(value, &whole.ty).await,
@@ -374,21 +381,54 @@ impl Interpreter<'_, '_> {
         row: Option<Row>,
     ) -> Result<(), Failure> {
         let fields = ty.fields.clone().unwrap_or_default();
+        let has_row = row.is_some();
         let row = row.unwrap_or_else(|| vec![Value::Null; fields.len()]);
         if let [Target { slot, path }] = targets
             && path.is_empty()
             && self.declared[*slot].is_row()
         {
+            if !has_row && let Some(nulls) = Box::pin(self.row_of_nulls(*slot)).await? {
+                return self.store(*slot, (nulls, self.declared[*slot].ty)).await;
+            }
             let record = Record::new(fields, row)?.into();
-            self.store(*slot, (record, Type::Record)).await?;
+            self.store(*slot, (record, ty.clone())).await?;
             self.keep_modifiers(*slot, ty.field_modifiers.clone());
             return Ok(());
         }
-        let mut values = row.into_iter().zip(fields.iter().map(|it| it.ty));
+        let modifier = |place: usize| {
+            *ty.field_modifiers
+                .as_ref()
+                .filter(|_| has_row)?
+                .get(place)?
+        };
+        let types = fields
+            .iter()
+            .enumerate()
+            .map(|(place, it)| ValueType::new(it.ty, modifier(place)));
+        let mut values = row.into_iter().zip(types);
         for target in targets {
-            self.assign(target, values.next().unwrap_or((Value::Null, Type::Text)))
-                .await?;
+            self.assign(
+                target,
+                values.next().unwrap_or((Value::Null, Type::Text.into())),
+            )
+            .await?;
         }
         Ok(())
+    }
+
+    /// What a variable of a named row type holds when there is no row. No field's domain judges that.
+    async fn row_of_nulls(&mut self, slot: Slot) -> Result<Option<Value>, Failure> {
+        let ty = self.declared[slot].ty;
+        if ty == Type::Record || self.nest.session_state.calls.rules() != catalog::Rules::Present {
+            return Ok(None);
+        }
+        let Some(fields) = binder::fields_of(&*self.nest.catalog().await?, ty) else {
+            return Ok(None);
+        };
+        let nulls = vec![Value::Null; fields.len()];
+        let field = |(name, it): (_, ValueType)| Field { name, ty: it.ty };
+        Ok(Some(
+            Record::new(fields.into_iter().map(field).collect(), nulls)?.into(),
+        ))
     }
 }

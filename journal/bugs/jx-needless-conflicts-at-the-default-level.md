@@ -19,14 +19,9 @@ A writer failed after waiting for an `ADD COLUMN` that rewrote its table. Postgr
 
 It is the same read refresh as before, so no step of the protocol is new. A writer whose table has been rewritten tries that refresh too.
 
-At first a transaction whose reads took over 16 KiB to list had no retries, since each statement copied that list. Read sets now share their memory with their copies, and there is no such bound.
+**What is left.** A statement that has changed a row already, a cursor, a statement inside a function, and a transaction whose reads take over 16 KiB to list.
+Also one that reads a table during a rewrite or another's `LOCK`, and then writes. A named level still gets `40001` beside a rewrite, where PostgreSQL shows it an empty table.
 
-**What is left.** A statement that has changed a row already, a cursor, and a statement inside a function.
-None of those breaks a promise: the statement has read a column that a rival has changed, and snapshot isolation lets the first committer win. `FOR KEY SHARE` of other columns succeeds, in a function and beside a cursor too.
-An open cursor is promised to keep its snapshot, so no retry can serve it. A statement that has changed a row would need the savepoint above. A function's statement could be retried
-if retry points nested, and if any use of an older reader gave them up. That has not been built.
-One that reads a table during a rewrite or another's `LOCK` has [its own file](reader-during-a-lock-or-a-rewrite.md). A named level still gets `40001` beside a rewrite, where PostgreSQL shows it an empty table.
+**Test.** The last four of `testing/sim/tests/waits/default_level.rs`, with the planted `forget-earlier-statements-reads`. What is left is `./dev known-bugs needless_conflicts`.
 
-**Test.** `testing/sim/tests/waits/default_level.rs`, with the planted `forget-earlier-statements-reads`. What is left is `./dev known-bugs needless_conflicts`.
-
-**Cost.** Such a statement's result is held back until it ends or grows large. A run that is repeated calls its volatile functions again.
+**Cost.** Such a statement copies its transaction's read set, and its result is held back until it ends or grows large. A run that is repeated calls its volatile functions again.

@@ -1,6 +1,6 @@
 # One who reads during a `LOCK` or a rewrite, and then writes, gets a needless `40001`
 
-Status: mended in part
+Status: open, since its fix was undone
 
 **Found by** testers of 0.4.0, whose known issues list it.
 
@@ -10,7 +10,7 @@ PostgreSQL makes the read wait, and both commit. The promises are that no error 
 **Cause.** A reader above READ COMMITTED does not wait. `LOCK` fails every writer that has read an earlier version of its table, and so its snapshot could not move either.
 A rewrite moves the rows to new storage, where no shard can tell whether they are the same.
 
-**Fix.**
+**The attempt,** in f25ffebe.
 
 | option | verdict |
 |---|---|
@@ -24,9 +24,9 @@ that a wait would have changed: if it has read the clock or used a sequence, or 
 For a rewrite, the reads are made again in the old storage and in the new, and their values compared (`engine/src/catalog/copied_reads.rs`). From then on they count as reads of the new storage.
 Both are the same read refresh as before, with no new message.
 
-**What is left.** Those exceptions, and a named level. After a `LOCK`, a transaction whose first write is a definition or a `LOCK` of its own.
-After a rewrite, a write in a function or beside a cursor, and a transaction that has read over about 1 MiB of the table, counting the rows that its filters dropped.
+**Why it was undone.** A tester found three wrong answers in it. `statement_timestamp()` in the first write, and any clock that was read during a rewrite, dated a row before the holder's cutoff, though it committed afterwards.
+And a reader of `pg_sequences` missed the holder's `setval`. A list of what a reader may have learned cannot be trusted, and never has the client's own clock.
 
-**Test.** `late_writers` in `sim`'s `waits`, with the planted `pass-a-lock-unchecked` and `forget-reads-of-old-storage`. `./dev known-bugs a_reader_` has the two first cases, and one of what is left.
+That commit also spared inserts a sibling partition's lock, and lifted the 16 KiB bound on retries. No fault was found in those, and they could be applied alone.
 
-**Cost.** Such a transaction checks its reads once more, or after a rewrite makes them twice more.
+**Test.** `./dev known-bugs a_reader_during`, whose cases are expected to fail.

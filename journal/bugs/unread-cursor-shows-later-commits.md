@@ -17,3 +17,4 @@ Nor has a portal, which begins to read as it opens, or a cursor that takes locks
 **Test.** `default_level::a_cursor_shows_no_commit_that_followed_its_declaration`, and `./dev known-bugs cursor_snapshots`.
 
 **Cost.** While a declared cursor has rows left to give, a write that meets a newer row gets `40001`. Before, that was so only in the middle of a scan.
+A tester found that so does a read of changed rows after a lock: `a_read_after_a_lock_is_served_…` is expected to fail. The fix stays, since a wrong answer is worse.

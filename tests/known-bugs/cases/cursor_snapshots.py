@@ -21,3 +21,12 @@ def a_declared_cursor_shows_no_later_commit(db: Database) -> None:
 @case("promise")
 def nor_does_a_cursor_that_a_routine_has_opened(db: Database) -> None:
     fetch_after_a_lock(db, f"DO $$ DECLARE c refcursor = 'c'; BEGIN OPEN c FOR {QUERY}; END $$")
+
+
+@case("promise")
+def a_read_after_a_lock_is_served_beside_a_cursor_on_another_table(db: Database) -> None:
+    reader, rival = db.session(0), db.session(1)
+    reader("CREATE TABLE t AS SELECT 0 n", "CREATE TABLE other AS SELECT 1", "BEGIN", "DECLARE c CURSOR FOR TABLE other")
+    rival("UPDATE t SET n = 5")
+    error = reader.error("SELECT pg_advisory_xact_lock(1)", QUERY)
+    expect(error is None, f"the read got {error}")

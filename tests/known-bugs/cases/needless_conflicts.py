@@ -6,10 +6,10 @@ ACCOUNTS = "CREATE TABLE t (id int PRIMARY KEY, n int)", "INSERT INTO t SELECT g
 MERGE = "MERGE INTO t USING (VALUES (1)) v (id) ON t.id = v.id WHEN MATCHED AND n >= 0 THEN UPDATE SET n = n + 1"
 
 
-def read_during(db: Database, change: str, begin: str = "BEGIN") -> None:
+def read_during(db: Database, change: str) -> None:
     migration, reader = db.session(0), db.session(1)
     migration(*ACCOUNTS, "BEGIN", change)
-    read = waiting(reader, begin, "SELECT n FROM t WHERE id = 1")
+    read = waiting(reader, "BEGIN", "SELECT n FROM t WHERE id = 1")
     migration("COMMIT")
     read.result()
     error = reader.error("UPDATE t SET n = 1 WHERE id = 1", "COMMIT")
@@ -24,11 +24,6 @@ def a_reader_during_anothers_lock_may_go_on_to_write(db: Database) -> None:
 @case("promise")
 def a_reader_during_a_rewrite_may_go_on_to_write(db: Database) -> None:
     read_during(db, "ALTER TABLE t ADD COLUMN luck float DEFAULT random()")
-
-
-@case("promise")
-def a_reader_at_a_named_level_may_write_after_anothers_lock(db: Database) -> None:
-    read_during(db, "LOCK t", "BEGIN ISOLATION LEVEL REPEATABLE READ")
 
 
 def overtaken(db: Database, *reads: str) -> Session:

@@ -80,12 +80,6 @@ impl Key {
         TableId(u64::from_be_bytes(*bytes))
     }
 
-    /// Its counterpart in another table.
-    #[must_use]
-    pub fn in_table(&self, table: TableId) -> Self {
-        Self::new(table, self.primary_key(), self.slot())
-    }
-
     pub fn primary_key(&self) -> &[u8] {
         &self.0[TABLE_BYTES..self.0.len() - SLOT_BYTES]
     }
@@ -176,22 +170,6 @@ impl KeySpan {
         let mut end = start.clone();
         while end.pop_if(|byte| *byte == u8::MAX).is_some() {}
         *end.last_mut().expect("no table has the largest id") += 1;
-        Self { start, end }
-    }
-
-    pub fn table_id(&self) -> TableId {
-        let id = self.start.first_chunk().expect("a span is of one table");
-        TableId(u64::from_be_bytes(*id))
-    }
-
-    /// Its counterpart in another table.
-    #[must_use]
-    pub fn in_table(&self, table: TableId) -> Self {
-        let (own, whole) = (self.table_id().0.to_be_bytes(), Self::table(table));
-        let [start, end] = [&self.start, &self.end].map(|bound| match bound.strip_prefix(&own) {
-            Some(rest) => [&whole.start, rest].concat(),
-            None => whole.end.clone(),
-        });
         Self { start, end }
     }
 

@@ -7,10 +7,10 @@ use std::rc::Rc;
 
 use base::TableId;
 
-use crate::{Acl, Catalog, Object, Oid, SearchPath, Table, UserType, Version, View};
+use crate::{Acl, Catalog, Object, Oid, SearchPath, UserType, Version, View};
 
 /// All that the comparison needs of the earlier catalog, which can then be dropped.
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct Meaning {
     /// As [`Object::kind_word`] gives it.
     pub kind: &'static str,
@@ -29,7 +29,7 @@ pub enum Depth {
     Definition,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 enum Substance {
     Unread,
     Table(Version),
@@ -50,16 +50,6 @@ impl Meaning {
         }
     }
 
-    /// What it would be, had it been taken from a later version of its table.
-    #[must_use]
-    pub fn at_version(&self, version: Version) -> Self {
-        let mut later = self.clone();
-        if let Substance::Table(own) = &mut later.substance {
-            *own = version;
-        }
-        later
-    }
-
     /// Whether it keeps the object's whole definition.
     pub fn is_whole(&self) -> bool {
         matches!(
@@ -73,25 +63,6 @@ impl Catalog {
     /// Whether the two have the same definitions, the cluster's roles and databases among them.
     pub fn is_like(&self, other: &Self) -> bool {
         self.objects().eq(other.objects()) && self.cluster() == other.cluster()
-    }
-
-    /// The same, but for the versions that `LOCK` gives its tables.
-    pub fn is_like_but_for_locks(&self, other: &Self) -> bool {
-        let unversioned = |table: &Table| Table {
-            version: Version::default(),
-            oldest_writer: Version::default(),
-            oldest_reader: Version::default(),
-            ..table.clone()
-        };
-        let mut others = other.objects();
-        let are_alike = self.objects().all(|own| match (own, others.next()) {
-            (own, Some(other)) if own == other => true,
-            (Object::Table(own), Some(Object::Table(other))) => {
-                unversioned(own) == unversioned(other)
-            }
-            _ => false,
-        });
-        are_alike && others.next().is_none() && self.cluster() == other.cluster()
     }
 
     pub fn meaning_of(&self, oid: Oid, depth: Depth, path: &SearchPath) -> Option<Meaning> {

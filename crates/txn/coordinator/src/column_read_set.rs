@@ -34,10 +34,6 @@ impl ColumnReadSet {
         self.0.iter().map(|(_, read_set)| read_set)
     }
 
-    pub fn each_mut(&mut self) -> impl Iterator<Item = &mut ReadSet> {
-        self.0.iter_mut().map(|(_, read_set)| read_set)
-    }
-
     pub fn to_reads(&self, snapshot: Timestamp) -> Vec<Reads> {
         let reads = |(columns, read_set): &(ColumnSet, ReadSet)| {
             let (columns, reads) = (*columns, read_set.clone().into_reads(snapshot)?);

@@ -80,7 +80,6 @@ pub use protocol::{
     disks_are_full, move_marker,
 };
 pub use reader::Reader;
-pub use refresh::Copies;
 pub use retry_point::RetryPoint;
 pub use scan::{Order, OwnWrites, Pages, Scan};
 pub use sequence::Counter;

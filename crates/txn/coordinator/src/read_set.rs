@@ -5,7 +5,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use base::{Key, KeySpan, SlotRange, TableId, Timestamp};
-use imbl::{OrdSet, Vector};
 use protocol::Reads;
 use protocol::gc::table_tombstone_key;
 use types::ColumnSet;
@@ -16,7 +15,6 @@ pub const MAX_BYTES: usize = 1 << 20;
 const KEY_BYTES: usize = 16;
 const SPAN_BYTES: usize = 256;
 
-/// Cheap to clone, however much has been read.
 #[derive(Clone, Default)]
 pub struct ReadSet {
     /// Whether a write or a foreign key may have told the transaction of a row that is newer than
@@ -29,30 +27,29 @@ pub struct ReadSet {
 #[derive(Clone, Default)]
 struct TableReadSet {
     is_whole: bool,
-    keys: OrdSet<Key>,
-    spans: Vector<(SlotRange, KeySpan)>,
+    keys: BTreeSet<Key>,
+    spans: Vec<(SlotRange, KeySpan)>,
     bytes: usize,
 }
 
 impl ReadSet {
     pub fn add_key(&mut self, key: &Key) {
         let table = self.tables.entry(key.table()).or_default();
-        if !table.is_whole && table.keys.insert(key.clone()).is_none() {
+        if !table.is_whole && table.keys.insert(key.clone()) {
             self.grow(key.table(), KEY_BYTES + key.as_bytes().len());
         }
     }
 
     pub fn add_span(&mut self, slots: SlotRange, span: KeySpan) {
-        let id = span.table_id();
+        let id = table_of(&span);
         let table = self.tables.entry(id).or_default();
         if table.is_whole || span.is_empty() {
             return;
         }
-        let touches = |(other_slots, other): &(SlotRange, KeySpan)| {
+        let touches = |(other_slots, other): &&mut (SlotRange, KeySpan)| {
             *other_slots == slots && other.start <= span.end && span.start <= other.end
         };
-        if let Some(place) = table.spans.iter().rposition(touches) {
-            let (_, other) = &mut table.spans[place];
+        if let Some((_, other)) = table.spans.iter_mut().rfind(touches) {
             let before = other.start.len() + other.end.len();
             other.start = span.start.min(other.start.clone());
             other.end = span.end.max(other.end.clone());
@@ -60,7 +57,7 @@ impl ReadSet {
             return self.grow(id, growth_bytes);
         }
         let bytes = SPAN_BYTES + span.start.len() + span.end.len();
-        table.spans.push_back((slots, span));
+        table.spans.push((slots, span));
         self.grow(id, bytes);
     }
 
@@ -96,19 +93,6 @@ impl ReadSet {
             reads.keys.iter().for_each(|key| self.add_key(key));
             (reads.spans.into_iter()).for_each(|(slots, span)| self.add_span(slots, span));
         }
-    }
-
-    /// Has what was read of one table count as read of another, which has the same keys.
-    pub fn transfer(&mut self, from: TableId, to: TableId) {
-        let Some(old) = self.tables.remove(&from) else {
-            return;
-        };
-        self.bytes -= old.bytes;
-        old.keys
-            .iter()
-            .for_each(|key| self.add_key(&key.in_table(to)));
-        (old.spans.iter()).for_each(|(slots, span)| self.add_span(*slots, span.in_table(to)));
-        self.tables.entry(to).or_default().is_whole |= old.is_whole;
     }
 
     fn grow(&mut self, table: TableId, bytes: usize) {
@@ -150,7 +134,7 @@ pub fn add_table_tombstones(reads: &mut Vec<Reads>) {
 
 /// The tombstone of each table that was read.
 pub fn table_tombstones_of(reads: &Reads) -> Reads {
-    let scanned = reads.spans.iter().map(|(_, span)| span.table_id());
+    let scanned = reads.spans.iter().map(|(_, span)| table_of(span));
     let mut tables: BTreeSet<_> = reads.keys.iter().map(Key::table).chain(scanned).collect();
     tables.remove(&TableId::TABLE_TOMBSTONES);
     Reads {
@@ -159,6 +143,11 @@ pub fn table_tombstones_of(reads: &Reads) -> Reads {
         spans: Vec::new(),
         columns: ColumnSet::ALL,
     }
+}
+
+fn table_of(span: &KeySpan) -> TableId {
+    let id = span.start.first_chunk().expect("a span is of one table");
+    TableId(u64::from_be_bytes(*id))
 }
 
 #[cfg(test)]

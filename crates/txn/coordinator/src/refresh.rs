@@ -8,7 +8,6 @@
 //! A draw from a sequence may be noted too. If another has drawn since, the transaction could not have
 //! had its numbers by beginning now, and they would be below those of a commit that it follows.
 
-use std::collections::BTreeMap;
 use std::mem;
 use std::rc::Rc;
 
@@ -42,10 +41,6 @@ pub struct ReadTracker {
     pub sights: Option<Sights>,
 }
 
-/// Tables and indexes that have been rewritten, each with its new storage. All that a transaction has
-/// read of the old has been found the same in the new.
-pub type Copies = BTreeMap<TableId, TableId>;
-
 #[derive(Clone, Copy, Default)]
 pub struct ReadCounts {
     pub begun: u64,
@@ -78,18 +73,6 @@ impl ReadTracker {
         by_column
             .chain(self.read_set.clone().into_reads(snapshot))
             .collect()
-    }
-
-    fn transfer_reads(&mut self, copies: &Copies) {
-        let by_column = self.sights.iter_mut().flat_map(|it| it.read_set.each_mut());
-        for read_set in by_column.chain([&mut self.read_set]) {
-            for (old, new) in copies {
-                match base::planted!("forget-reads-of-old-storage") {
-                    true => *read_set = ReadSet::default(),
-                    false => read_set.transfer(*old, *new),
-                }
-            }
-        }
     }
 
     /// If so, a newer row at `key` is taken for a conflict without a try at moving the snapshot.
@@ -194,44 +177,33 @@ impl Transaction {
     pub(crate) async fn refresh_reads(&mut self, stale: &Key) -> Result<(), TxnError> {
         let now = (self.shared.while_holding_locks(self.shared.oracle.now())).await?;
         let suits = self.shared.may_read_at(self.id, self.catalog_epoch(), now);
-        match suits.await && self.refresh_to(now, &Copies::new()).await? {
+        match suits.await && self.refresh_to(now).await? {
             true => Ok(()),
             false => Err(TxnError::Conflict(stale.clone())),
         }
     }
 
-    /// All that must be unchanged for its snapshot to move.
-    pub fn reads(&self) -> Vec<Reads> {
-        let read_tracker = self.snapshot.read_tracker.as_ref();
-        read_tracker.map_or(Vec::new(), |it| it.borrow().to_reads(self.snapshot()))
-    }
-
     /// Moves the snapshot to the present, and so to its epoch, if nothing that it has read has changed
-    /// and `suits` agrees. That is given this transaction, and one whose snapshot is the new one.
-    /// Returns whether it has moved.
+    /// and `suits` agrees. That is given a transaction whose snapshot is the new one.
     pub async fn try_refresh_across_epochs<E: From<TxnError>>(
         &mut self,
-        suits: impl AsyncFnOnce(&Transaction, &Transaction) -> Result<Option<Copies>, E>,
-    ) -> Result<bool, E> {
+        suits: impl AsyncFnOnce(&Transaction) -> Result<bool, E>,
+    ) -> Result<(), E> {
         let now = self.shared.while_holding_locks(self.shared.oracle.now());
         let now = now.await.map_err(TxnError::from)?;
         if self.has_plans_in_use()
             && !(self.shared.may_read_at(self.id, self.catalog_epoch(), now)).await
         {
-            return Ok(false);
+            return Ok(());
         }
-        let later = Transaction::new(&self.shared, now, WriteBasis::Snapshot);
-        match suits(self, &later).await? {
-            // A plan would go on reading the old storage.
-            Some(copies) if copies.is_empty() || !self.has_plans_in_use() => {
-                Ok(self.refresh_to(now, &copies).await?)
-            }
-            _ => Ok(false),
+        if suits(&Transaction::new(&self.shared, now, WriteBasis::Snapshot)).await? {
+            self.refresh_to(now).await?;
         }
+        Ok(())
     }
 
     /// Whether it could.
-    async fn refresh_to(&mut self, now: Stamp, copies: &Copies) -> Result<bool, TxnError> {
+    async fn refresh_to(&mut self, now: Stamp) -> Result<bool, TxnError> {
         let is_free = |it: &&Rc<SharedCell<ReadTracker>>| it.borrow().reads.under_way == 0;
         let Some(read_tracker) = self.snapshot.read_tracker.as_ref().filter(is_free).cloned()
         else {
@@ -242,11 +214,6 @@ impl Transaction {
             let reads = read_tracker.to_reads(self.snapshot());
             (reads, read_tracker.draws.clone(), read_tracker.reads.begun)
         };
-        for Reads { keys, spans, .. } in &mut reads {
-            keys.retain(|key| !copies.contains_key(&key.table()));
-            spans.retain(|(_, span)| !copies.contains_key(&span.table_id()));
-        }
-        reads.retain(|it| it.keys.len() + it.spans.len() > 0);
         if now.catalog != self.snapshot.catalog {
             add_table_tombstones(&mut reads);
         }
@@ -275,7 +242,6 @@ impl Transaction {
             return Ok(false);
         }
         base::rare!("txn: a snapshot is refreshed");
-        read_tracker.transfer_reads(copies);
         read_tracker.moved_to = Some(now.timestamp);
         self.snapshot.move_to(&self.shared, now);
         Ok(true)

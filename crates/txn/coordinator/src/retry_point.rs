@@ -15,6 +15,9 @@ use crate::column_read_set::ColumnReadSet;
 use crate::commit::Reach;
 use crate::read_set::ReadSet;
 
+/// The earlier reads are copied for each statement, so a transaction with more than this has no retries.
+const MAX_READ_BYTES: usize = 16 << 10;
+
 /// What a transaction had read when its running statement began.
 pub struct RetryPoint {
     read_set: ReadSet,
@@ -28,11 +31,13 @@ impl Transaction {
     pub fn set_retry_point(&mut self) -> Option<Rc<RetryPoint>> {
         let tracker = self.snapshot.read_tracker.as_ref()?.borrow();
         let by_column = &tracker.sights.as_ref()?.read_set;
+        let read_sets = by_column.each().chain([&tracker.read_set]);
         let is_worthwhile = (self.on_conflict, self.reach) == (OnConflict::Fail, Reach::Rows)
             && !tracker.is_fixed
             // An older cursor would keep the rows that it had read for the failed run.
             && !self.has_plans_in_use()
-            && tracker.reads.under_way == 0;
+            && tracker.reads.under_way == 0
+            && read_sets.map(ReadSet::counted_bytes).sum::<usize>() <= MAX_READ_BYTES;
         let point = Rc::new(is_worthwhile.then(|| RetryPoint {
             read_set: tracker.read_set.clone(),
             by_column: by_column.clone(),

@@ -606,20 +606,6 @@ fn a_writer_moves_on_to_a_table_that_a_new_column_has_rewritten() {
 }
 
 #[test]
-fn a_statement_is_run_again_however_much_was_read_before_it() {
-    for (first, answer) in [(3, "11"), (2, "40001")] {
-        let keys = Vec::from_iter((first..2000).map(|it| it.to_string())).join(", ");
-        tell_unnamed(async |pair| {
-            let read = format!("BEGIN; SELECT balance FROM accounts WHERE id IN ({keys})");
-            pair.second(&read).await;
-            pair.first(PAY).await;
-            let merge = format!("{MERGE}; COMMIT; SELECT balance FROM accounts WHERE id = 1");
-            assert_eq!(pair.second(&merge).await, answer);
-        });
-    }
-}
-
-#[test]
 fn a_size_after_a_lock_minds_only_the_definitions_that_it_rests_on() {
     let index = "CREATE INDEX ON owners (name, id)";
     for (size, definition, answer) in [

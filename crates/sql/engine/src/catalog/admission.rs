@@ -8,26 +8,19 @@ use std::rc::Rc;
 use binder::definition::{Claim, Hold};
 use catalog::{Catalog, Gate, Oid, SearchPath};
 use coordinator::{IfHeld, Transaction};
-use planner::{Extent, Plan};
+use planner::Plan;
 
 use super::basis::Basis;
 use super::premises::Intent;
 use super::stored::Entry;
-use super::{Author, Catalogs, Draft};
-use crate::{Failure, SessionState};
+use super::{Author, Catalogs, Draft, Occasion};
+use crate::Failure;
 
 #[derive(PartialEq, Eq)]
 pub enum Admission {
     Granted,
     /// The transaction now sees a later catalog.
     PlanAgain,
-}
-
-/// How a statement has come through its gates.
-struct Passage {
-    /// A catalog in which none of them holds it back.
-    known: Rc<Catalog>,
-    has_waited: bool,
 }
 
 /// What has become of a plan once no change to its relations is under way.
@@ -39,14 +32,14 @@ enum Fitness {
 }
 
 impl Draft {
-    fn admit(&mut self, extent: &Extent<'_>, path: &SearchPath, basis: Option<&Basis>) {
-        let (catalog, path) = (extent.plan.plan_context.catalog.clone(), path.clone());
+    fn admit(&mut self, plan: &Plan, path: &SearchPath, basis: Option<&Basis>) {
+        let (catalog, path) = (plan.plan_context.catalog.clone(), path.clone());
         self.has_read = true;
-        self.premises.note(extent, &Basis { catalog, path }, basis);
+        self.premises.note(plan, &Basis { catalog, path }, basis);
     }
 
     /// Whether its statements see another catalog than that of its snapshot.
-    pub(super) fn sees_its_own(&self) -> bool {
+    fn sees_its_own(&self) -> bool {
         self.has_changes() || self.view().is_some()
     }
 
@@ -131,15 +124,14 @@ impl Catalogs {
         draft: &mut Draft,
         txn: &Transaction,
     ) -> bool {
-        let extent = &plan.whole_extent();
         let is_admitted = !draft.sees_its_own()
             && !self.must_look_ahead(plan, draft, txn)
             && self
-                .awaited(extent, draft, &plan.plan_context.catalog, txn)
+                .awaited(plan, draft, &plan.plan_context.catalog, txn)
                 .is_empty()
             && draft.check_own_writes(plan, txn).is_ok();
         if is_admitted {
-            draft.admit(extent, path, None);
+            draft.admit(plan, path, None);
         }
         is_admitted
     }
@@ -148,28 +140,20 @@ impl Catalogs {
     /// it uses is then as its snapshot has it.
     pub async fn admit(
         &self,
-        (extent, path): (&Extent<'_>, SearchPath),
-        session_state: &SessionState,
+        database: Oid,
+        (plan, path): (&Plan, SearchPath),
+        draft: &RefCell<Draft>,
         txn: &mut Transaction,
     ) -> Result<Admission, Failure> {
-        let (plan, database, draft) = (
-            extent.plan,
-            session_state.database_oid,
-            &session_state.draft,
-        );
         let basis = self.basis_of(database, (plan, path), draft, txn).await?;
-        draft.borrow().check_snapshot_suits(extent, &basis, txn)?;
+        draft.borrow().check_snapshot_suits(plan, &basis, txn)?;
         draft.borrow().check_own_writes(plan, txn)?;
-        let passage = self.await_changes(database, extent, draft, txn).await?;
-        // This awaits nothing unless the commit is bound to fail.
-        if !plan.written.is_empty()
-            && Box::pin(self.refresh_past_locks(&passage.known, session_state, txn)).await?
+        match self
+            .await_changes(database, (plan, &basis), draft, txn)
+            .await?
         {
-            return Ok(Admission::PlanAgain);
-        }
-        match self.fitness((extent, &basis), passage, draft, txn).await? {
             Fitness::Fit => {
-                draft.borrow_mut().admit(extent, &basis.path, Some(&basis));
+                draft.borrow_mut().admit(plan, &basis.path, Some(&basis));
                 Ok(Admission::Granted)
             }
             Fitness::PlanAgain => Ok(Admission::PlanAgain),
@@ -193,9 +177,10 @@ impl Catalogs {
         txn: &mut Transaction,
     ) -> Result<Admission, Failure> {
         let basis = self.basis_of(database, (plan, path), draft, txn).await?;
-        let extent = &plan.least_extent();
-        let passage = self.await_changes(database, extent, draft, txn).await?;
-        match self.fitness((extent, &basis), passage, draft, txn).await? {
+        match self
+            .await_changes(database, (plan, &basis), draft, txn)
+            .await?
+        {
             Fitness::Fit | Fitness::Outdated(_) => Ok(Admission::Granted),
             Fitness::PlanAgain => Ok(Admission::PlanAgain),
         }
@@ -224,22 +209,22 @@ impl Catalogs {
         Ok(Basis { catalog, path })
     }
 
-    /// Nothing may be awaited between this and the admission, lest another gate go up unnoticed.
+    /// If the plan is fit, nothing has been awaited since that was found.
     async fn await_changes(
         &self,
         database: Oid,
-        extent: &Extent<'_>,
+        (plan, basis): (&Plan, &Basis),
         draft: &RefCell<Draft>,
         txn: &mut Transaction,
-    ) -> Result<Passage, Failure> {
-        let must_look_ahead = self.must_look_ahead(extent.plan, &draft.borrow(), txn);
+    ) -> Result<Fitness, Failure> {
+        let must_look_ahead = self.must_look_ahead(plan, &draft.borrow(), txn);
         let mut known = match must_look_ahead {
             true => self.last_heard_of(database).await?,
-            false => extent.plan.plan_context.catalog.clone(),
+            false => plan.plan_context.catalog.clone(),
         };
         let mut has_waited = false;
         loop {
-            let mut awaited = self.awaited(extent, &draft.borrow(), &known, txn);
+            let mut awaited = self.awaited(plan, &draft.borrow(), &known, txn);
             if awaited.is_empty() {
                 break;
             }
@@ -249,17 +234,6 @@ impl Catalogs {
             author.outwait_keepers(&known, &behind).await?;
             (known, has_waited) = (author.pass_gates(&known, &awaited).await?, true);
         }
-        Ok(Passage { known, has_waited })
-    }
-
-    /// It awaits nothing if the plan is fit.
-    async fn fitness(
-        &self,
-        (extent, basis): (&Extent<'_>, &Basis),
-        Passage { known, has_waited }: Passage,
-        draft: &RefCell<Draft>,
-        txn: &mut Transaction,
-    ) -> Result<Fitness, Failure> {
         let is_stale = |then: &Rc<catalog::Table>| {
             let is_own = draft.borrow().has_changed(then.oid);
             !is_own
@@ -267,7 +241,7 @@ impl Catalogs {
                     .table(then.oid)
                     .is_none_or(|now| !now.admits(then.version))
         };
-        let is_stale = extent.written().any(is_stale);
+        let is_stale = plan.written.iter().any(is_stale);
         if !is_stale && (!has_waited || Rc::ptr_eq(&known, &basis.catalog)) {
             return Ok(Fitness::Fit);
         }
@@ -275,7 +249,7 @@ impl Catalogs {
             txn.move_snapshot().await?;
             return Ok(Fitness::PlanAgain);
         }
-        if let Err(failure) = basis.check_plan(extent, &known) {
+        if let Err(failure) = basis.check_plan(plan, &known) {
             return Ok(Fitness::Outdated(failure));
         }
         if !is_stale {
@@ -283,21 +257,35 @@ impl Catalogs {
         }
         base::rare!("sql: a writer follows the extension of a table");
         let mut followed = draft.borrow().clone();
-        self.rebase(known.database(), &mut followed, txn).await?;
+        self.rebase(database, &mut followed, txn).await?;
         draft.replace(followed);
         Ok(Fitness::PlanAgain)
+    }
+
+    /// Moves `txn`'s snapshot to the present, if all that it has read and relied on still holds.
+    pub async fn refresh_across_epochs(
+        &self,
+        database: Oid,
+        draft: &RefCell<Draft>,
+        txn: &mut Transaction,
+    ) -> Result<(), Failure> {
+        let suits = async |later: &Transaction| {
+            let committed = self.committed(database, later).await?;
+            Ok(draft.borrow().check(&committed, Occasion::Advance).is_ok())
+        };
+        txn.try_refresh_across_epochs(suits).await
     }
 
     /// The definitions that a transaction must lock before `plan` runs, by the gates in `catalog`.
     fn awaited(
         &self,
-        extent: &Extent<'_>,
+        plan: &Plan,
         draft: &Draft,
         catalog: &Catalog,
         txn: &Transaction,
     ) -> BTreeMap<Oid, Hold> {
-        let used = extent.used();
-        if !draft.writes_with(extent.plan, txn) {
+        let used = plan.used.iter().copied();
+        if !draft.writes_with(plan, txn) {
             let used = used.filter(|_| draft.waits_to_read());
             let locked = self.contested(draft, used, catalog, txn);
             let locked = locked.filter(|(_, gate)| gate.awaits_readers);
@@ -314,7 +302,7 @@ impl Catalogs {
                     .is_some_and(|it| !self.sessions.lets_pass(draft, it, catalog));
             is_needed && !draft.holds(&Claim::Object(*table), Hold::Write)
         };
-        let written = extent.written().map(|table| table.oid);
+        let written = plan.written.iter().map(|table| table.oid);
         holds.extend(written.filter(must_hold).map(|oid| (oid, Hold::Write)));
         holds
     }

@@ -4,8 +4,8 @@ use std::ops::Deref;
 use std::rc::Rc;
 
 use coordinator::Transaction;
-use planner::{Inputs, Plan, Root};
-use types::{SqlError, Value};
+use planner::{Plan, Root};
+use types::SqlError;
 
 use super::{Executor, Parameters};
 use crate::authorization::Planned;
@@ -82,25 +82,13 @@ impl Executor {
         session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<Option<Permitted>, Failure> {
-        self.admit_run((plan, &[]), true, session_state, txn).await
+        self.admit_in_routine(plan, true, session_state, txn).await
     }
 
     /// The same. `may_replan` is false if the routine must keep to its caller's catalog.
     pub(super) async fn admit_in_routine(
         &self,
         plan: Rc<Plan>,
-        may_replan: bool,
-        session_state: &SessionState,
-        txn: &mut Transaction,
-    ) -> Result<Option<Permitted>, Failure> {
-        self.admit_run((plan, &[]), may_replan, session_state, txn)
-            .await
-    }
-
-    /// The same, for a plan that will be run only with these parameters. It may wait for fewer tables.
-    pub(crate) async fn admit_run(
-        &self,
-        (plan, parameters): (Rc<Plan>, &[Value]),
         may_replan: bool,
         session_state: &SessionState,
         txn: &mut Transaction,
@@ -144,9 +132,8 @@ impl Executor {
         {
             return Ok(Some(Permitted::noted(plan, session_state)));
         }
-        let now = session_state.block_time.get();
-        let extent = plan.extent(Inputs { parameters, now });
-        let admission = Box::pin(catalogs.admit((&extent, path), session_state, txn)).await?;
+        let admission =
+            Box::pin(catalogs.admit(session_state.database_oid, (&plan, path), draft, txn)).await?;
         Ok((admission == Admission::Granted).then(|| Permitted::noted(plan, session_state)))
     }
 }

@@ -55,7 +55,6 @@ impl Session {
         if self.session_state.variables.named_isolation().is_none() {
             transaction.fence_reads();
         }
-        self.session_state.has_read_clock.set(false);
         transaction.join(&self.session_state.locks);
         (0..self.state.savepoints.len()).for_each(|_| transaction.set_savepoint());
         self.transaction.insert(transaction)
@@ -163,9 +162,7 @@ impl SessionState {
         catalogs: &Catalogs,
         txn: &mut Transaction,
     ) -> Result<(), Failure> {
-        (catalogs.refresh_across_epochs(self.database_oid, &self.draft, txn))
-            .await
-            .map(drop)
+        (catalogs.refresh_across_epochs(self.database_oid, &self.draft, txn)).await
     }
 }
 

@@ -47,3 +47,6 @@ No record of clients is held against most promises about operators' commands, se
 - 7812a064 stops a story from spinning. A second reader found it as strict.
 - The search of migrations under feeds draws no unique index after a write for a copy that omits `USING`, since that bug is open.
 - ed8eee62 lets the simulated copy take the null at which a rewrite parks a unique value. A second reader found it as strict in all else.
+- Since ce875313 the check of the promises, the power cuts and the timing have not been repeated. The rolling upgrade last passed on 67c68c54. The early refusal above is [mended](bugs/crowd-refused-a-sweep-early.md).
+- No tester has reported on d59af9f1, cbe7d949, 67c68c54 or 2256cf62. b8982d18 changed an older test, with no second reader.
+- Each open bug whose file says that it has no test yet needs an expected failure. So do the limits of [setting copies aside](bugs/recover-erases-a-lost-historys-commits.md).

@@ -215,10 +215,7 @@ impl Nest<'_> {
                 // The call has checked its arguments.
                 let input = match input.0.is_null() {
                     true => Value::Null,
-                    false => {
-                        self.convert((input.0, ValueType::new(input.1, ty.modifier)), ty)
-                            .await?
-                    }
+                    false => self.convert(input, ty).await?,
                 };
                 arguments.push(Variable::new(input, ty.clone()));
             }

@@ -11,6 +11,7 @@ use rpc::{Links, Server};
 use storage::{Medium, Store};
 use tokio::sync::Semaphore;
 
+use crate::disk_room::IfFull;
 use crate::gc::{self, TableTombstones};
 use crate::locks::footprint::NodeFootprint;
 use crate::machine::Command;
@@ -59,6 +60,12 @@ pub struct DataNode {
     pub wide_pages: Semaphore,
     /// Those for wide pages that may take seconds, so that no others wait for them.
     pub costly_wide_pages: Semaphore,
+}
+
+impl DataNode {
+    pub fn check_disks(&self, if_full: IfFull) -> Result<(), protocol::Refusal> {
+        if_full.check(self.bulletin.cluster_room(), &*self.medium)
+    }
 }
 
 #[derive(Clone)]

@@ -10,6 +10,7 @@ use base::codec;
 use protocol::{Caller, Refusal, Savepoint};
 use storage::Space;
 
+use crate::disk_room::IfFull;
 use crate::leader::Leader;
 use crate::locks::own_history::ReadView;
 use crate::locks::participant::Participant;
@@ -23,6 +24,7 @@ impl Leader {
         &self,
         participant: &Participant,
         kept_bytes: usize,
+        if_full: IfFull,
     ) -> Result<(), Refusal> {
         let (node, settings) = (&self.node, &self.node.settings);
         let is_too_much = |bytes| {
@@ -33,6 +35,7 @@ impl Leader {
         while is_too_much(participant.undo_bytes())
             && !base::planted!("keep-every-undo-record-in-memory")
         {
+            node.check_disks(if_full)?;
             if participant.state().undo_log.bytes() >= participant.state().history.bytes() {
                 Box::pin(self.spill_undo_log(participant)).await?;
             } else {

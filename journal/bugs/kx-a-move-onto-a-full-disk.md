@@ -1,6 +1,6 @@
 # A move whose target filled was never sent elsewhere
 
-Status: mended
+Status: open
 
 **Found by** a tester of the core.
 
@@ -8,7 +8,8 @@ Status: mended
 
 **Cause.** The snapshot waited for room, and the balancer relieves a full node only once nothing moves.
 
-**Fix.** A move that is under way is aimed again if one of its nodes is in the last quarter of its reserve, and another that is as far from the rest has room.
+**What was tried.** A move that is under way is aimed again if one of its nodes is in the last quarter of its reserve, and another that is as far from the rest has room.
+The balancer's test passes, but the tester's case still fails on real processes. That was not traced.
 
 **Test.** `balancer::tests::sizes::a_copy_whose_target_fills_is_sent_elsewhere`.
 

@@ -1,20 +1,24 @@
 //! Runs the scripts in `tests/sql`, whose README explains them.
 
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use sqllogictest::{AsyncDB, ColumnType, DBOutput, Runner, strict_column_validator};
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-/// A script's connections go to each of `ports` in turn, and put `preamble` before each query.
-/// `SCRIPTS="a.slt b.slt"` runs only those.
-pub async fn run_scripts(folder: &str, ports: &[u16], preamble: &'static str) {
+/// The scripts of a folder, by name: they share a database, and each file system lists them in an order of its own.
+pub fn scripts_in(folder: &str) -> Vec<PathBuf> {
     let scripts = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/sql");
     let scripts = fs::read_dir(scripts.join(folder)).unwrap();
-    // They share a database, and each file system lists them in an order of its own.
-    for script in BTreeSet::from_iter(scripts.map(|it| it.unwrap().path())) {
+    Vec::from_iter(BTreeSet::from_iter(scripts.map(|it| it.unwrap().path())))
+}
+
+/// A script's connections go to each of `ports` in turn, and put `preamble` before each query.
+/// `SCRIPTS="a.slt b.slt"` runs only those.
+pub async fn run_scripts(scripts: &[PathBuf], ports: &[u16], preamble: &'static str) {
+    for script in scripts {
         if env::var("SCRIPTS").is_ok_and(|it| !it.split(' ').any(|it| script.ends_with(it))) {
             continue;
         }

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use base::{Direction, GroupId, Timestamp};
@@ -228,7 +228,7 @@ proptest! {
 
 const VICTIM_FOLDER: &str = "VICTIM_FOLDER";
 const VICTIM_MEMORY_BYTES: usize = 4 << 20;
-const BLIND_KILLS: usize = 20;
+const BLIND_KILLS: usize = 40;
 /// Holds, in every space, how many batches have been written.
 const COUNTER: GroupId = GroupId(16);
 
@@ -275,12 +275,14 @@ fn run_and_kill(folder: &Path, random: &mut Rng, is_apt: impl Fn() -> bool) -> u
     let first = flushed.next().expect("the victim flushes");
     drop(starting);
     thread::sleep(Duration::from_micros(random.u64(..100_000)));
-    while !is_apt() {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !is_apt() && Instant::now() < deadline {
         assert_eq!(victim.try_wait().unwrap(), None);
         thread::yield_now();
     }
     victim.kill().unwrap();
     victim.wait().unwrap();
+    assert!(Instant::now() < deadline, "no apt moment came");
     flushed.last().unwrap_or(first)
 }
 

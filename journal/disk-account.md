@@ -34,6 +34,16 @@ Three data nodes, each on a tmpfs of 1 GiB, with a debug build on a busy machine
 So on the smallest disk the account costs 30% of the rows. The wrong guess was that the reserve already covered compactions.
 The reported cases hid that, since their keys rise.
 
+## Every command says where its room comes from
+
+Three more writers were then found that took no room: [locks](bugs/kx-locks-fill-the-disks.md), [a rewind](bugs/kx-rollback-to-fills-a-disk.md) and
+[a split's followers](bugs/kx-a-split-fills-its-followers.md). So `shard/src/disk_room.rs` sorts every command into checked, awaited, granted or exempt, in a match with no wildcard.
+The plain way to log a command asserts that it needs no check. That makes an author answer, but cannot show that the answer is right.
+
+A spill is refused by its request, and not by its command, since a `DROP` or a rollback spills the same commands as a user's lock.
+
+[Two writers are not commands](bugs/kx-no-room-after-a-drop.md): a replica's purge, which now waits, and the log, which is bounded but claims nothing.
+
 ## Left for later
 
 A follower applies whatever its leader logs. So a node whose disk alone is full, and whose replicas have nowhere to go, still halted. That has [since been mended](bugs/kx-one-full-disk-halts-its-node.md).

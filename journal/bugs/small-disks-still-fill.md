@@ -1,18 +1,14 @@
-# Locks, rewinds, splits and restores can fill a small disk
+# Compactions can fill a nearly full disk
 
 Status: open
 
-**Found by** testers of the core and of the operator's tools, and a developer.
+**Found by** a tester of the operator's tools.
 
-| how it shows | with the attempt, 93819f56 and 0c0b1b3f |
-|---|---|
-| Just under the reserve, a large `FOR UPDATE` at READ COMMITTED spills its undo log, and most data nodes halt. 0.4.0 too | No halt in one run, but a disk reached 0 MiB |
-| A split checks only its child leader's disk, and halts two followers | passed once |
-| On 1 GiB: load 270 MiB, `SAVEPOINT`, lock those rows, `ROLLBACK TO`. A node halts | passed three times |
-| A repair or drain whose target fills is never aimed at an empty node, so inserts get `53100` | still fails |
-| A dropped table's purge halts a full node. The log's size ignores its disk, so a `DROP` may free too little | passed once each |
-| A restore that is run again after lack of room filled a disk in 2 of 8 clusters | not tried |
+**How it shows.** A restore that stopped for lack of room, run again on the same disks of 1 GiB, filled one in 2 of 8 clusters.
 
-The attempt is kept in the history, and not applied. It fails Clippy, has had no tester or whole gate, and refuses large locks that are promised to work.
+**Cause.** A flush's file lands on the deepest level above those that it overlaps. After a load in order of key that is just above the last level, and the file may span all of it.
+The sifter then asks for a short stretch to be compacted, and RocksDB rewrites the whole store: a manifest showed 1 MiB from level 5 merged with 262 MiB from level 6. No room is claimed for that.
+
+**What was tried.** Flushes of 8 MiB on small disks, on the guess that the file's size set the compaction off. A node still halted.
 
 **Test.** None yet.

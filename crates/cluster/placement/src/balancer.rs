@@ -23,7 +23,7 @@ use base::{NodeId, ShardId};
 use self::draft::Draft;
 pub(crate) use self::draft::width;
 use crate::map::Change;
-use crate::{ClusterMap, Settings, Standing};
+use crate::{ClusterMap, Room, Settings, Standing};
 
 /// How the cluster is faring, as far as the map's leader has heard.
 #[derive(Clone, Debug, Default)]
@@ -52,7 +52,12 @@ pub(crate) struct Usage {
 /// Whether it is worth planning, which in a large cluster takes a while.
 pub(crate) fn has_cause(map: &ClusterMap, load: &Load) -> bool {
     let mut holders = map.shards().iter().flat_map(|shard| &shard.replicas);
-    load.usage.is_some() || holders.any(|&node| map.node(node).standing != Standing::Active)
+    let moving = map.shards().iter().filter(|shard| shard.is_moving());
+    let is_exhausted =
+        |node| (load.headroom.get(node)).is_some_and(|it| it.room() == Room::Exhausted);
+    load.usage.is_some()
+        || holders.any(|&node| map.node(node).standing != Standing::Active)
+        || moving.flat_map(|shard| &shard.replicas).any(is_exhausted)
 }
 
 /// The moves and splits to begin now. All of them can be under way at once.

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use node::Health;
+use node::{ClusterStatus, Health, Spread};
 use simhost::Stream;
 use workload::connection::Connection;
 
-use crate::cluster::{A_WHILE, Cluster, DATA, integers, node, tell, tell_catching};
+use crate::cluster::{A_WHILE, Cluster, DATA, everyone, integers, node, tell, tell_catching};
 use crate::last_copy::{add_to_every_row, count, fill};
 
 const GROWTH: [&str; 6] = [
@@ -90,6 +90,43 @@ fn a_node_whose_disk_is_taken_up_by_other_files_gives_its_copies_away() {
         cluster
             .status_when(|it| node(it, DATA[0]).replicas == 0)
             .await;
+    });
+}
+
+#[test]
+fn a_copy_whose_target_fills_goes_to_another_node() {
+    tell(async |cluster| {
+        for name in everyone() {
+            let mut config = cluster.config(name);
+            let replica = &mut config.settings.replica;
+            (replica.copy_bytes_per_second, replica.snapshot_chunk_bytes) = (200_000, 20_000);
+            drop(cluster.launch(name, config));
+        }
+        cluster.init().await.unwrap();
+        cluster.healthy().await;
+        let connection = &mut cluster.connect().await;
+        let notes = "CREATE TABLE notes AS SELECT generate_series(1, 100) id, repeat('x', 10000)";
+        connection.query(notes).await.unwrap();
+        // The logs are cut meanwhile, so a copy takes a snapshot.
+        cluster.sim.sleep(Duration::from_secs(120)).await;
+        cluster.start(&["data-4"]);
+        cluster.healthy().await;
+        cluster.admin().drain(DATA[2], Spread::Keep).await.unwrap();
+        let is_moving = |it: &ClusterStatus| it.shards.iter().any(|it| it.moving.is_some());
+        cluster.status_when(is_moving).await;
+        leave_free(cluster, &["data-4"], 10).await;
+        assert!(is_moving(&cluster.settled().await));
+
+        cluster.start(&["data-5"]);
+        cluster.settled().await;
+        let status = cluster.status_when(|it| !is_moving(it)).await;
+        assert_eq!(node(&status, DATA[2]).replicas, 0);
+        assert!(node(&status, "data-5").replicas > 0);
+        cluster.settled().await;
+        connection
+            .query("INSERT INTO notes VALUES (0)")
+            .await
+            .unwrap();
     });
 }
 

@@ -29,6 +29,7 @@
 
 mod changes;
 mod deadlock;
+mod disk_room;
 mod dispatch;
 mod fused_batch;
 pub mod fuzz;

@@ -15,6 +15,7 @@ use placement::{ShardReport, Timeline};
 use storage::{Batch, Claim, DiskError, View};
 
 use crate::changes::Readers;
+use crate::disk_room::DiskRoom;
 use crate::gc::Garbage;
 use crate::leader::Leader;
 use crate::machine::handover_state::HandoverState;
@@ -86,6 +87,7 @@ impl LeaderTerm {
 
     /// Proposes `command` now, and resolves once it is applied.
     pub fn log(&self, command: &Command) -> impl Future<Output = Result<(), Deposed>> + use<> {
+        assert_ne!(command.room(), DiskRoom::Checked, "it must be spilled");
         self.leadership.propose(codec::encode(command))
     }
 }

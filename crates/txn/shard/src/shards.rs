@@ -11,6 +11,7 @@ use rpc::{Links, Server};
 use storage::{Medium, Store};
 use tokio::sync::Semaphore;
 
+use crate::disk_room::{self, IfFull};
 use crate::gc::{self, TableTombstones};
 use crate::locks::footprint::NodeFootprint;
 use crate::machine::Command;
@@ -59,6 +60,20 @@ pub struct DataNode {
     pub wide_pages: Semaphore,
     /// Those for wide pages that may take seconds, so that no others wait for them.
     pub costly_wide_pages: Semaphore,
+}
+
+impl DataNode {
+    pub fn are_disks_exhausted(&self) -> bool {
+        disk_room::is_exhausted(self.bulletin.cluster_room(), &*self.medium)
+    }
+
+    /// Is called before a request takes room on disk.
+    pub fn check_disks(&self, if_full: IfFull) -> Result<(), protocol::Refusal> {
+        match if_full == IfFull::Refuse && self.are_disks_exhausted() {
+            true => Err(protocol::disks_are_full(placement::Room::Exhausted).into()),
+            false => Ok(()),
+        }
+    }
 }
 
 #[derive(Clone)]

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use super::draft::{Draft, Fate, Measure, Seats};
-use super::space::Margin;
+use super::space::{Margin, divert};
 use crate::Standing;
 use crate::layout::{Crowding, least_crowding};
 
@@ -22,7 +22,9 @@ pub(super) fn mend(draft: &mut Draft) -> bool {
     });
     let mut is_sound = true;
     for piece in pieces {
-        let seats = vacate(draft, piece).or_else(|| spread(draft, piece, attainable));
+        let seats = vacate(draft, piece)
+            .or_else(|| divert(draft, piece))
+            .or_else(|| spread(draft, piece, attainable));
         let Some(seats) = seats else {
             continue;
         };

@@ -6,6 +6,7 @@
 
 use super::draft::{Draft, Fate, Piece, Seats};
 use super::mend::{choose_leader, refill};
+use crate::Room;
 
 /// How much of a reserve a node must still have to spare.
 #[derive(Clone, Copy)]
@@ -58,6 +59,26 @@ pub(super) fn relieve(draft: &mut Draft) {
             }
         }
     }
+}
+
+/// Another replica set for a piece that is moving onto a node so full that a snapshot waits there.
+/// Such a move would never end, and nothing is relieved until all have.
+pub(super) fn divert(draft: &Draft, piece: usize) -> Option<Seats> {
+    let Piece {
+        seats: before,
+        fate,
+        ..
+    } = draft.pieces[piece];
+    let is_exhausted = |&node: &usize| {
+        let node = &draft.nodes[node];
+        node.is_available() && node.headroom.is_some_and(|it| it.room() == Room::Exhausted)
+    };
+    let seat = before
+        .iter()
+        .position(is_exhausted)
+        .filter(|_| fate == Fate::UnderWay)?;
+    let seats = refill(draft, piece, before, seat, Margin::NONE)?;
+    (draft.crowding(&seats) <= draft.crowding(&before)).then(|| choose_leader(draft, before, seats))
 }
 
 /// A replica set that is as safe as the piece's, and has another in the place of `node`.

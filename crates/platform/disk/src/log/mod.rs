@@ -39,6 +39,8 @@ pub type Barrier = Box<dyn Fn() -> Result<(), DiskError> + Send>;
 
 type Engine = raft_engine::Engine<Files>;
 
+const LOGS_IN_THE_ROOM: u64 = 8;
+
 #[derive(Clone, Copy)]
 pub struct Sizes {
     file_bytes: u64,
@@ -54,13 +56,28 @@ impl Sizes {
 
     /// A larger node has more cores, and each cuts its logs only after a flush that it asked for. If
     /// together they keep more than the purges allow, the engine copies their entries forward.
-    pub fn beside_a_store_of(memory_bytes: usize) -> Self {
+    ///
+    /// But a log keeps its files for reuse, and no `DROP` frees them. So it grows past the least only
+    /// within a small share of the [room](room_bytes) that it has.
+    pub fn beside_a_store_of(memory_bytes: usize, room_bytes: u64) -> Self {
+        let wanted = (memory_bytes as u64 / 4).min(room_bytes / LOGS_IN_THE_ROOM);
         let (least, most) = (Self::PRODUCTION.purge_above_bytes, 3 << 29);
         Self {
-            purge_above_bytes: (memory_bytes as u64 / 4).clamp(least, most),
+            purge_above_bytes: wanted.clamp(least, most),
             ..Self::PRODUCTION
         }
     }
+}
+
+/// What is free on the disk of the node's `folder`, and what the log at `path` already takes.
+pub fn room_bytes(folder: &Path, path: &Path) -> io::Result<u64> {
+    let disk = rustix::fs::statvfs(folder)?;
+    let files = fs::read_dir(path).into_iter().flatten();
+    let sizes = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len()));
+    Ok(sizes.fold(
+        disk.f_bavail.saturating_mul(disk.f_frsize),
+        u64::saturating_add,
+    ))
 }
 
 #[derive(Clone)]

@@ -526,3 +526,10 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn much_memory_makes_a_large_log_only_on_a_large_disk() {
+    let mib =
+        |room_gib: u64| Sizes::beside_a_store_of(16 << 30, room_gib << 30).purge_above_bytes >> 20;
+    assert_eq!([1, 4, 100].map(mib), [256, 512, 1536]);
+}

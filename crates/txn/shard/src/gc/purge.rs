@@ -22,7 +22,7 @@ use std::rc::Rc;
 
 use base::{GroupId, KeySpan, SlotRange, TableId, Timestamp};
 use protocol::gc::{TABLE_TOMBSTONE_SLOT, table_tombstone_key};
-use storage::{Batch, DiskError, Space, View, Visitor};
+use storage::{Batch, DiskError, Floor, Space, View, Visitor};
 
 use crate::machine::Command;
 use crate::mvcc::versions::{self, RowWrite};
@@ -106,6 +106,13 @@ impl Replica {
         let is_same =
             |(table, by): (&TableId, _)| self.state.borrow().purging.get(table) == Some(by);
         if self.loads() != loads || !self.may_purge() || !marked.iter().all(is_same) {
+            return;
+        }
+        // A deletion takes as much room as its key, so on a full disk the rows are left to compaction.
+        if !found.deletions.is_empty()
+            && self.node.medium.is_below(Floor::Last)
+            && !base::planted!("purge-until-the-disk-is-full")
+        {
             return;
         }
         let (mut state, mut batch) = (self.state.borrow_mut(), found.deletions);

@@ -50,6 +50,7 @@ use self::precedence::Precedences;
 use self::refusals::Refusals;
 use self::spill::UnderWay;
 use self::watches::Watches;
+use crate::disk_room::DiskRoom;
 use crate::gc::TicketCutoff;
 use crate::locks::participant::{Participant, Stage};
 use crate::locks::{Adder, Escrow, Locks, Want};
@@ -248,6 +249,7 @@ impl Leader {
 
     /// Proposes `command` now, and resolves once it is applied.
     pub fn log(&self, command: &Command) -> impl Future<Output = Result<(), Deposed>> + use<> {
+        assert_ne!(command.room(), DiskRoom::Checked, "it must be spilled");
         let entry = self.leadership.submit_value(command);
         async { entry.committed().await.map(drop) }
     }

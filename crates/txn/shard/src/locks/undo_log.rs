@@ -76,6 +76,20 @@ impl UndoRecord {
     }
 }
 
+impl StoredLot {
+    /// Whether no rewind can reach any lot that was stored before it.
+    pub fn is_first(&self) -> bool {
+        self.previous.is_none()
+    }
+
+    /// The rows that a rewind would write again, each with its size.
+    pub fn rewritten(&self) -> impl Iterator<Item = (&Key, usize)> {
+        let records = self.records.iter();
+        let written = records.filter(|it| !matches!(it.version, OwnVersion::Unwritten));
+        written.map(|it| (&it.key, it.version.heap_bytes()))
+    }
+}
+
 impl UndoLog {
     /// Is told of each request. Returns the savepoint under which to note its changes, if any.
     pub fn open(&mut self, savepoints: Option<Savepoints>) -> Option<Savepoint> {

@@ -461,10 +461,7 @@ impl Replicated {
             Command::MoveCounter(it) => self.move_counter(&it, batch),
             Command::Spill(txn) => self.spill(txn, &codec::decode::<Vec<_>>(command)?, batch),
             Command::Fingerprints => codec::decode::<Lot>(command)?.apply(group, batch),
-            Command::Notes(txn, name) => {
-                let key = undo_log::lot_key(txn, name);
-                batch.put(group, Space::State, &[&key], &[command]);
-            }
+            Command::Notes(txn, name) => self.store_undo_records(txn, name, command, batch),
             Command::OwnVersions(txn) => own_history::store(group, txn, command, batch)?,
             Command::Undo(undo) => self.undo(undo, batch),
             Command::KeepTail => self.is_tail_wanted = true,
@@ -568,6 +565,22 @@ impl Replicated {
         }
         let keys = rows.iter().map(|(key, _)| key);
         self.spills.borrow_mut().cover(self.group, txn, keys, batch);
+    }
+
+    fn store_undo_records(&mut self, txn: TxnId, name: u64, lot: &[u8], batch: &mut Batch) {
+        let key = undo_log::lot_key(txn, name);
+        batch.put(self.group, Space::State, &[&key], &[lot]);
+        let mut spills = self.spills.borrow_mut();
+        // Rows that have never left memory are put back there. A lot of an earlier format may not decode,
+        // but then no rewind can read it either.
+        if spills.is_open(txn)
+            && let Ok(lot) = codec::decode::<undo_log::StoredLot>(lot)
+        {
+            if lot.is_first() {
+                spills.forgive_rewinds(txn);
+            }
+            spills.owe_a_rewind(txn, lot.rewritten());
+        }
     }
 
     fn undo(&mut self, undo: Undo, batch: &mut Batch) {

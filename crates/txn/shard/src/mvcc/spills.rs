@@ -43,6 +43,9 @@ pub struct Spills {
     /// What undoing each open one would write to the store. It is a sum, which does not bear repeating,
     /// so it is saved only with the rest of the shard's state.
     undo_bytes: BTreeMap<TxnId, u64>,
+    /// The part of `undo_bytes` that is for going back to a savepoint. It is never saved, so after a
+    /// restart that part stays claimed until its transaction ends.
+    rewind_bytes: BTreeMap<TxnId, u64>,
 }
 
 /// What the store says of one transaction.
@@ -162,6 +165,19 @@ impl Spills {
         *self.undo_bytes.entry(txn).or_default() += undo_cost(key, old_bytes);
     }
 
+    /// Notes that going back to a savepoint would spill these rows of `txn`'s again, at these sizes.
+    pub fn owe_a_rewind<'a>(&mut self, txn: TxnId, rows: impl Iterator<Item = (&'a Key, usize)>) {
+        let bytes: u64 = rows.map(|(key, bytes)| undo_cost(key, bytes)).sum();
+        *self.undo_bytes.entry(txn).or_default() += bytes;
+        *self.rewind_bytes.entry(txn).or_default() += bytes;
+    }
+
+    /// Notes that the savepoints for which `txn` was owed room are gone.
+    pub fn forgive_rewinds(&mut self, txn: TxnId) {
+        let bytes = self.rewind_bytes.remove(&txn).unwrap_or(0);
+        (self.undo_bytes.entry(txn)).and_modify(|owed| *owed = owed.saturating_sub(bytes));
+    }
+
     /// The room on disk that it would take to undo all that are open. Their rows go through the log too.
     pub fn rollback_bytes(&self) -> u64 {
         let stored_bytes: u64 = self.undo_bytes.values().sum();
@@ -193,6 +209,7 @@ impl Spills {
     pub fn drop_after(&mut self, group: GroupId, cut: Timestamp, batch: &mut Batch) {
         let late = Arc::make_mut(&mut self.committed).extract_if(.., |_, at| *at > cut);
         self.undo_bytes.clear();
+        self.rewind_bytes.clear();
         let open = std::mem::take(&mut self.open).into_keys();
         for txn in open.chain(late.map(|(txn, _)| txn)) {
             batch.delete(group, Space::State, &[&record_key(txn)]);
@@ -230,6 +247,7 @@ impl Spills {
     fn close(&mut self, txn: TxnId) {
         self.open.remove(&txn);
         self.undo_bytes.remove(&txn);
+        self.rewind_bytes.remove(&txn);
     }
 
     fn note(&mut self, txn: TxnId, record: Record) {

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use base::{Instant, LocalFuture, Signal, SlotRange, codec};
 use futures_lite::future::zip;
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use multiraft::Deposed;
+use placement::Room;
+use placement::messages::AskReport;
 use protocol::Router;
 use protocol::{Child, ToShard};
 use storage::Batch;
@@ -30,6 +32,8 @@ pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const STALL: Duration = Duration::from_secs(1);
 /// A parent cuts once this many parcels have left a short backlog, though writers refill it each time.
 const MAX_CATCH_UPS: u32 = 4;
+/// In a full cluster, a parent copies for this long before it asks again what room the child's nodes have.
+const ASK_FOR_ROOM_EVERY: Duration = Duration::from_millis(100);
 
 /// A parent does one thing at a time: it copies to a child, or tells one that it has inherited.
 #[derive(Default)]
@@ -283,7 +287,12 @@ impl SplitAttempt {
             &replica.node.settings,
         );
         let (mut items, mut pages) = read_page(&replica.node, pages).await;
+        let mut asked_at = replica.node.host.now();
         while !pages.is_over() {
+            if replica.node.host.now() - asked_at >= ASK_FOR_ROOM_EVERY {
+                self.await_room().await?;
+                asked_at = replica.node.host.now();
+            }
             // The parcel is packed before the next page is read, so nothing in it is newer than that.
             self.pack(items)?;
             let sent;
@@ -292,6 +301,27 @@ impl SplitAttempt {
         }
         self.send(items).await?;
         Ok(pages)
+    }
+
+    /// In a full cluster a follower takes whatever is logged, and its leader knows only its own disk.
+    /// The cluster's room does not settle it, since a split onto new nodes is a way to make room.
+    async fn await_room(&self) -> Result<(), Dropped> {
+        let node = &self.replica.node;
+        while node.bulletin.cluster_room() >= Room::Full {
+            let ask = |address| node.links.to(address).call(&AskReport, RETRY_PAUSE);
+            let reports = join_all(self.child.replicas.iter().map(ask)).await;
+            if (reports.iter().flatten()).all(|it| it.room() < Room::Exhausted) {
+                break;
+            }
+            node.host.sleep(RETRY_PAUSE).await;
+            self.check_wanted()?;
+        }
+        Ok(())
+    }
+
+    fn check_wanted(&self) -> Result<(), Dropped> {
+        let rest = self.replica.state.borrow().holding.without(&self.child);
+        rest.map(drop).ok_or(Dropped)
     }
 
     /// Stops serving, hands over the rest, splits, and serves again. Returns the child's share of the
@@ -395,8 +425,7 @@ impl SplitAttempt {
     /// Repeats the parcel on its way, if there is one, for as long as the child is wanted.
     async fn deliver(&mut self) -> Result<(), Dropped> {
         while let Some(parcel) = &self.parcel {
-            let is_wanted = self.replica.state.borrow().holding.without(&self.child);
-            is_wanted.ok_or(Dropped)?;
+            self.check_wanted()?;
             match self.courier.call(parcel).await {
                 Ok(true) => (self.handed, self.parcel) = (self.handed.next(), None),
                 Ok(false) => return Err(Dropped),

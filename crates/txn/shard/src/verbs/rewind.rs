@@ -11,6 +11,7 @@ use bytes::Bytes;
 use protocol::{Mode, Progress, Refusal, Rewind, Savepoint, WriteBasis};
 
 use super::write::{ROWS_IN_A_TURN, find_or_enlist};
+use crate::disk_room::IfFull;
 use crate::leader::Leader;
 use crate::locks::footprint::{SMALL_BYTES, row_cost};
 use crate::locks::participant::{Participant, WriteStatus};
@@ -87,8 +88,7 @@ async fn retrace(
     // A spill may come before the undo records on those rows are reached, and needs a write for each.
     leader.locks.borrow_mut().release_unwritten(participant);
     loop {
-        leader.bound_row_locks(participant);
-        leader.spill_fingerprints(participant).await?;
+        leader.count_notes(participant);
         leader.spill_if_large(participant).await?;
         let records = participant.state().undo_log.since(to, ROWS_IN_A_TURN);
         if records.is_empty() {
@@ -116,16 +116,23 @@ async fn retrace(
         }
         leader.unspill(participant, unwritten).await?;
         participant.undo_log_mut().strike(count);
+        // Not before the first step, or the very locks that were refused room would spill.
+        leader.bound_row_locks(participant, IfFull::Proceed)?;
+        leader
+            .spill_fingerprints(participant, IfFull::Proceed)
+            .await?;
         if count == ROWS_IN_A_TURN {
             leader.node.host.end_of_turn(Phase::Send).await;
         }
     }
     // Older records may have been read back with these, or by a write that then failed.
     leader.count_notes(participant);
-    leader.spill_undo_records(participant, SMALL_BYTES).await?;
+    leader
+        .spill_undo_records(participant, SMALL_BYTES, IfFull::Proceed)
+        .await?;
     // The rows that it has put back are in memory again.
     if leader.must_leave_little(participant, WriteBasis::Newest) {
-        Box::pin(leader.leave_little(participant)).await?;
+        Box::pin(leader.leave_little(participant, IfFull::Proceed)).await?;
     }
     Ok(())
 }

@@ -15,12 +15,10 @@ use protocol::{
     Backdated, Caller, Change, OnConflict, Progress, ReadViews, Refusal, Savepoint, Search, Write,
     WriteBasis, Written, Wrote,
 };
-use storage::Floor;
-use types::Type;
 
+use crate::disk_room::IfFull;
 use crate::leader::Leader;
 use crate::locks::participant::{Participant, Stage, WriteStatus};
-use crate::shards::DataNode;
 
 /// A large request lets the node's other work go on after this many rows, or fewer costly ones.
 pub(super) const ROWS_IN_A_TURN: usize = 256;
@@ -170,19 +168,6 @@ fn afford(bytes: usize) -> Result<(), Refusal> {
     effort::memory::afford(bytes).map_err(|fault| Refusal::Sql(fault.into()))
 }
 
-/// Coordinators refuse writes by what they last heard of the disks, and a fast writer can fill one before
-/// they hear more. So once the cluster is full, a leader also keeps users' rows off the last of its own.
-fn check_disk(node: &DataNode, key: &Key, change: &Change) -> Result<(), Refusal> {
-    let is_refused = node.bulletin.cluster_room() >= placement::Room::Full
-        && key.table().0 >= Type::FIRST_FREE_OID.into()
-        && !matches!(change, Change::Lock(_))
-        && node.medium.is_below(Floor::Last);
-    match is_refused {
-        true => Err(protocol::disks_are_full(placement::Room::Exhausted).into()),
-        false => Ok(()),
-    }
-}
-
 impl<'a> Writer<'a> {
     fn new(
         (leader, participant): (&'a Rc<Leader>, &'a Rc<Participant>),
@@ -253,9 +238,11 @@ impl<'a> Writer<'a> {
         let mut preview = leader.preview(&changes).await;
         participant.check_writing()?;
         let done = participant.state().last_write.rows.len();
+        let if_full = IfFull::for_keys(changes.iter().map(|(key, _)| key));
+        let make_room = || leader.make_room(participant, self.write_basis, if_full);
         if done > 0 {
             // An earlier leader may have stopped between a change and the spill that it called for.
-            leader.make_room(participant, self.write_basis).await?;
+            make_room().await?;
         }
         let changes = if self.only_reports {
             Vec::new()
@@ -272,7 +259,7 @@ impl<'a> Writer<'a> {
                     .then_some(())
                     .ok_or(Refusal::Busy);
             }
-            check_disk(&leader.node, &key, &change)?;
+            leader.node.check_disks(IfFull::for_change(&key, &change))?;
             let backdated = self.backdated.filter(|it| {
                 let is_proxys =
                     it.proxy.is_some() && leader.locks.borrow().is_locked_for(participant, &key);
@@ -291,7 +278,7 @@ impl<'a> Writer<'a> {
                 return Ok(());
             }
             afford(echoed_bytes)?;
-            leader.make_room(participant, self.write_basis).await?;
+            make_room().await?;
             if effort::is_slice_spent() && place + 1 < count {
                 Box::pin(leader.node.host.give_way()).await;
                 participant.check_writing()?;
@@ -301,7 +288,7 @@ impl<'a> Writer<'a> {
             }
         }
         if leader.must_leave_little(participant, self.write_basis) {
-            Box::pin(leader.leave_little(participant)).await?;
+            Box::pin(leader.leave_little(participant, if_full)).await?;
         }
         Ok(())
     }

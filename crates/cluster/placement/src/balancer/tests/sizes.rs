@@ -29,6 +29,26 @@ fn a_lost_nodes_copies_fill_no_other_disk() {
     assert!((2..=6).all(|it| world.headroom(NodeId(it)).room() < Room::Full));
 }
 
+#[test]
+fn a_copy_whose_target_fills_is_sent_elsewhere() {
+    for standing in [Standing::Lost, Standing::Draining] {
+        let mut world = World::on(&Vec::from_iter((0..5).map(|it| (0, it))), 1);
+        let replicas = |world: &World| world.map.shards()[0].replicas.clone();
+        let before = replicas(&world);
+        world.stand(before[2], standing);
+        world.begin(&mut Cost::default());
+        let target = *replicas(&world)
+            .iter()
+            .find(|it| !before.contains(it))
+            .unwrap();
+        world.disks.insert(target, 0.3 * world.bytes);
+        world.begin(&mut Cost::default());
+        let after = replicas(&world);
+        assert_eq!(after[..2], before[..2]);
+        assert!(![target, before[2]].contains(&after[2]), "{after:?}");
+    }
+}
+
 /// Run with `--nocapture`, this prints the table in `journal/large-maps.md`.
 #[test]
 fn four_petabytes_leave_room_in_the_map_and_a_lost_node_is_made_up_by_many() {

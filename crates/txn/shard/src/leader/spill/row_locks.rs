@@ -7,6 +7,7 @@ use base::codec;
 use protocol::Refusal;
 use storage::Space;
 
+use crate::disk_room::IfFull;
 use crate::leader::Leader;
 use crate::locks::participant::Participant;
 use crate::locks::{Shelf, Shelves};
@@ -33,13 +34,18 @@ impl Leader {
     }
 
     /// Logs lots until few are left in memory. It may be dropped at any point.
-    pub async fn spill_fingerprints(&self, participant: &Rc<Participant>) -> Result<(), Refusal> {
+    pub async fn spill_fingerprints(
+        &self,
+        participant: &Rc<Participant>,
+        if_full: IfFull,
+    ) -> Result<(), Refusal> {
         let (txn, node) = (participant.txn, &self.node);
         let lot_bytes = (node.settings.spill_bytes / LOTS_IN_A_SPILL).max(MIN_LOT_BYTES);
         self.count_fingerprints(participant);
         while self.must_spill_fingerprints(participant) {
             let _room = node.bulk_lane.enter(lot_bytes).await;
             participant.check_writing()?;
+            node.check_disks(if_full)?;
             let lot = (self.locks.borrow_mut().fingerprints.get_mut(&txn))
                 .and_then(|it| it.next_lot(txn, lot_bytes, node.host.random()));
             if let Some(lot) = lot {

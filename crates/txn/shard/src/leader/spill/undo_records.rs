@@ -2,14 +2,17 @@
 //! and reads them back.
 //!
 //! They spill at the size at which rows do. They spill sooner while the node holds much, since a
-//! leader that hands over must log whatever is in memory within seconds. What is stored means nothing
-//! to a leader that lacks the transaction, and the store's compaction filter drops it once that is
-//! below the watermark.
+//! leader that hands over must log whatever is in memory within seconds. In the last of the disks'
+//! reserve they spill later, at the size at which row locks escalate, so that locking goes on.
+//!
+//! What is stored means nothing to a leader that lacks the transaction, and the store's compaction
+//! filter drops it once that is below the watermark.
 
 use base::codec;
 use protocol::{Caller, Refusal, Savepoint};
 use storage::Space;
 
+use crate::disk_room::IfFull;
 use crate::leader::Leader;
 use crate::locks::own_history::ReadView;
 use crate::locks::participant::Participant;
@@ -23,16 +26,22 @@ impl Leader {
         &self,
         participant: &Participant,
         kept_bytes: usize,
+        if_full: IfFull,
     ) -> Result<(), Refusal> {
         let (node, settings) = (&self.node, &self.node.settings);
+        let limit_bytes = || match node.are_disks_exhausted() {
+            true => settings.spill_bytes.max(settings.max_note_bytes),
+            false => settings.spill_bytes,
+        };
         let is_too_much = |bytes| {
-            bytes >= settings.spill_bytes
+            bytes >= settings.spill_bytes && bytes >= limit_bytes()
                 || bytes > kept_bytes
                     && node.footprint.locked_bytes() > settings.max_unspilled_bytes
         };
         while is_too_much(participant.undo_bytes())
             && !base::planted!("keep-every-undo-record-in-memory")
         {
+            node.check_disks(if_full)?;
             if participant.state().undo_log.bytes() >= participant.state().history.bytes() {
                 Box::pin(self.spill_undo_log(participant)).await?;
             } else {

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use base::{HashSet, Key, TxnId, codec};
 use protocol::{Mode, Refusal, Room, WriteBasis};
 
+use crate::disk_room::IfFull;
 use crate::leader::Leader;
 use crate::locks::footprint::{SMALL_BYTES, TINY_BYTES, row_locks_cost};
 use crate::locks::participant::Participant;
@@ -34,6 +35,7 @@ impl Leader {
         self: &Rc<Self>,
         participant: &Rc<Participant>,
         write_basis: WriteBasis,
+        if_full: IfFull,
     ) -> Result<(), Refusal> {
         let (footprint, limit_bytes) = (&participant.footprint, self.node.settings.spill_bytes);
         match write_basis {
@@ -44,10 +46,11 @@ impl Leader {
             WriteBasis::Blind | WriteBasis::Standing => Ok(()),
             WriteBasis::Snapshot | WriteBasis::Peek | WriteBasis::Newest => {
                 footprint.check_room(&self.node.footprint)?;
-                self.bound_row_locks(participant);
-                self.spill_undo_records(participant, SMALL_BYTES).await?;
+                self.bound_row_locks(participant, if_full)?;
+                self.spill_undo_records(participant, SMALL_BYTES, if_full)
+                    .await?;
                 if self.must_spill_fingerprints(participant) {
-                    Box::pin(self.spill_fingerprints(participant)).await?;
+                    Box::pin(self.spill_fingerprints(participant, if_full)).await?;
                 }
                 self.spill_if_large(participant).await
             }
@@ -66,8 +69,10 @@ impl Leader {
     pub async fn leave_little(
         self: &Rc<Self>,
         participant: &Rc<Participant>,
+        if_full: IfFull,
     ) -> Result<(), Refusal> {
-        self.spill_undo_records(participant, TINY_BYTES).await?;
+        self.spill_undo_records(participant, TINY_BYTES, if_full)
+            .await?;
         match participant.footprint.bytes() > TINY_BYTES {
             true => Box::pin(self.spill_in_turn(participant)).await,
             false => Ok(()),
@@ -89,16 +94,22 @@ impl Leader {
         row_lock_bytes
     }
 
-    /// Escalates its row locks to range locks, if they take too much.
-    pub fn bound_row_locks(&self, participant: &Rc<Participant>) {
+    /// Escalates its row locks to range locks, if they take too much. Their fingerprints will need room.
+    pub fn bound_row_locks(
+        &self,
+        participant: &Rc<Participant>,
+        if_full: IfFull,
+    ) -> Result<(), Refusal> {
         let (row_lock_bytes, settings) = (self.count_notes(participant), &self.node.settings);
         let is_crowded = || self.node.footprint.locked_bytes() > settings.max_locked_bytes;
         if row_lock_bytes >= settings.max_note_bytes || row_lock_bytes > SMALL_BYTES && is_crowded()
         {
+            self.node.check_disks(if_full)?;
             self.locks.borrow_mut().escalate_row_locks(participant);
             self.count_notes(participant);
             self.count_fingerprints(participant);
         }
+        Ok(())
     }
 
     pub async fn spill_if_large(

@@ -15,15 +15,12 @@ use tls::OperatorFolder;
 
 use crate::plan::Plan;
 use crate::ports::Reservation;
-use crate::process::{Process, State};
+use crate::process::{END_TIMEOUT, POLL, Process, State};
 use crate::{Error, LocalNode, Shape};
 
 const SHARING: &str = "LEDGERLINE_SHARING";
-/// How long a killed process may take to end.
-const KILL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Longer than any node takes to wind down.
 const STOP_TIMEOUT: Duration = Duration::from_secs(12);
-const KILL_POLL: Duration = Duration::from_millis(5);
 
 /// A handle on a local cluster. Dropping it leaves the nodes running.
 #[derive(Clone)]
@@ -164,9 +161,9 @@ impl Cluster {
         addresses.map(|address| address.to_string()).collect()
     }
 
-    /// The node's pid, if it is running or frozen.
+    /// The node's pid, if it is running, restarting or frozen.
     pub fn pid(&self, name: &str) -> Option<u32> {
-        let process = self.process(name).filter(|it| it.state() == State::Running);
+        let process = self.process(name).filter(|it| it.is_running());
         process.map(|process| process.pid)
     }
 
@@ -239,7 +236,7 @@ impl Cluster {
         }
         let deadline = Instant::now() + STOP_TIMEOUT;
         while nodes.iter().any(|node| self.pid(&node.name).is_some()) && Instant::now() < deadline {
-            thread::sleep(KILL_POLL);
+            thread::sleep(POLL);
         }
         self.kill_all(nodes)
     }
@@ -304,12 +301,12 @@ impl Cluster {
     }
 
     fn await_end(&self, name: &str) -> Result<(), Error> {
-        let (process, deadline) = (self.process(name), Instant::now() + KILL_TIMEOUT);
+        let (process, deadline) = (self.process(name), Instant::now() + END_TIMEOUT);
         while process.is_some_and(|process| process.state() != State::Ended) {
             if Instant::now() > deadline {
                 return Err(Error::Unkillable(name.to_owned()));
             }
-            thread::sleep(KILL_POLL);
+            thread::sleep(POLL);
         }
         Ok(())
     }

@@ -7,9 +7,14 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal};
 use serde::{Deserialize, Serialize};
+
+/// How long a process may take to end, or to run its program again.
+pub const END_TIMEOUT: Duration = Duration::from_secs(30);
+pub const POLL: Duration = Duration::from_millis(5);
 
 /// Enough to tell one process from any other that has had, or will have, its pid.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -24,8 +29,9 @@ pub struct Process {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
     Running,
-    /// Dead, but some of its threads may still hold its ports and locks.
-    Dying,
+    /// Its first thread has gone, and others may still hold its ports and locks. It is either dying or
+    /// restarting, since an `exec` by another thread looks the same.
+    Ending,
     Ended,
 }
 
@@ -65,14 +71,26 @@ impl Process {
     pub fn state(self) -> State {
         match Stat::read(self.pid).filter(|stat| stat.started == self.started) {
             Some(stat) if !stat.is_zombie => State::Running,
-            Some(stat) if stat.threads > 1 => State::Dying,
+            // A first thread that an `exec` has just replaced counts none.
+            Some(stat) if stat.threads != 1 => State::Ending,
             _ => State::Ended,
+        }
+    }
+
+    /// Waits to see whether a process that is [ending](State::Ending) restarts.
+    pub fn is_running(self) -> bool {
+        let deadline = Instant::now() + END_TIMEOUT;
+        loop {
+            match self.state() {
+                State::Ending if Instant::now() < deadline => thread::sleep(POLL),
+                state => return state == State::Running,
+            }
         }
     }
 
     /// Does nothing if the process has ended.
     pub fn signal(self, signal: Signal) -> io::Result<()> {
-        let pid = Pid::from_raw(self.pid as i32).filter(|_| self.state() == State::Running);
+        let pid = Pid::from_raw(self.pid as i32).filter(|_| self.state() != State::Ended);
         match pid.map(|pid| rustix::process::kill_process(pid, signal)) {
             Some(Err(error)) if error != rustix::io::Errno::SRCH => Err(error.into()),
             _ => Ok(()),
@@ -122,5 +140,43 @@ impl Stat {
             threads: field(20)?.parse().ok()?,
             started: field(22)?.parse().ok()?,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Its first thread ends, as in any `exec` by another. That one waits a moment, as a busy node does.
+    const RESTARTS: &str = "
+import ctypes, os, threading, time
+def restart():
+    while open('/proc/self/stat').read().rsplit(')')[-1].split()[0] != 'Z':
+        time.sleep(0.01)
+    time.sleep(0.3)
+    os.execvp('sleep', ['sleep', '60'])
+threading.Thread(target=restart).start()
+ctypes.CDLL(None).pthread_exit(None)
+";
+
+    #[test]
+    fn a_process_that_restarts_itself_is_never_taken_for_dead() {
+        let mut python = Command::new("python3");
+        let mut child = python.args(["-c", RESTARTS]).spawn().unwrap();
+        let (pid, folder_inode) = (child.id(), 0);
+        let process = Process {
+            pid,
+            started: Stat::read(pid).unwrap().started,
+            folder_inode,
+        };
+        let name = || fs::read_to_string(format!("/proc/{pid}/comm")).unwrap_or_default();
+        while process.is_running() && name() != "sleep\n" {
+            thread::sleep(POLL);
+        }
+        let last_name = name();
+        process.signal(Signal::KILL).unwrap();
+        child.wait().unwrap();
+        assert_eq!(last_name, "sleep\n");
+        assert!(!process.is_running());
     }
 }

@@ -22,3 +22,7 @@ If a new node has only the name or only the address of a lost one, the operator 
 **Test.** `two_maps::recover_joins_two_histories_though_data_nodes_have_joined_in_both` and the three stories after it, with the planted bug `count-out-a-data-nodes-id`.
 
 **Cost.** Such an id takes five bytes in a message, where it took one. The balancer breaks ties among such nodes by their hashes, and no longer by the order in which they joined.
+
+**Two doubts of a reader.** *A hashed id may be that of a node which the newcomer displaces.* It cannot: the id is chosen while that node is still listed, and only coordinators are displaced, whose ids are counted.
+A data node that is removed stays listed for good. *Ids still collide until an upgrade is finalized.* They do, since 0.4.0 must be able to apply each admission, and oracles whose folders are from before then count again.
+`recover` then refuses, and changes nothing. The manual had dropped its advice to add no node first, and has it again for that case.

@@ -1,6 +1,6 @@
 # `recover` erases the only copy of a lost history's commits
 
-Status: mended
+Status: mended, but for [three cases](#what-remains)
 
 **Found by** a tester of [the merging of two maps](../two-maps.md), whose last fix caused it.
 
@@ -29,5 +29,33 @@ On real processes, `commits_that_only_a_lost_historys_copy_has_are_in_the_file` 
 **Cost.** The node holds those shards twice, until it is refilled from an empty folder. A node of the oracles' own history does so too if it restarts during such a recovery.
 `recover` waits for the copying, and keeps a fingerprint of each such change in memory. It needs cluster version 7.
 
-**Limits.** If the lost history changed no map and finished no commit, nothing shows it, and no `recover` is asked for. The leaders that were vouched for then overwrite its prepared rows.
-A node that returns only after the recovery has ended adds nothing to that recovery's file, and sets its copies aside only if its map was merged, or if it had begun to before it crashed or ran out of room. The model does not have that last case.
+## The second attempt
+
+That fix left five ways in which such a copy was overwritten, or listed in no file.
+
+| found by | how it showed | fix |
+|---|---|---|
+| its author | The lost history had only prepared, and had changed no map, so nothing showed it. | A node that starts looks for an unfinished part whose ticket lies in a span that the oracles skipped (`Witnessed::lost_tickets`). |
+| its author | The node returned after the recovery, whose leap had wiped out the evidence. | The incarnation keeps its last fork for good. A node that hears of a new one while its replicas are not taking part notes that, in the same write, until it has made way. |
+| a reader | The node died before its first copy was begun, or between two, and the recovery ended. | The same note. It replaces the guess from a half-made copy. |
+| a reader | A copy counted as listed once its last page was sent. If that run was declined and the next ended without the node, no file had it. | `recover` tells the node once the file is durable. |
+| a tester of the operator's tools | One other holder was paused for 3 s. The node saw no leader in 1.5 s, set nothing aside, and could win the election and erase the served history too. | It goes by the other holders' own copies (`node/src/rival_copies.rs`). One that has resolved later, or that has caught up and may be of a majority, shows that the shard has gone on. Where nothing shows either way, the copy is kept as well as opened. |
+
+A copy that no file has is named by `status`, and `recover` lists it even though every group has a leader. Each copy stores when its history parted, since a later recovery does not know.
+That also covers a paused node which is starting, and which `recover` does not wait for. No story stages that one.
+
+Wrong guesses: *the saved map's version shows that a node has missed the recovery.* A paused node can save the new map before it restarts.
+*The story of a commit that was only prepared showed that.* It lost finishes that were requests, and they are messages, so all had finished. It now loses the messages.
+
+**Test.** The stories of `two_maps` from `a_node_that_had_no_room_sets_its_copies_aside_though_the_recovery_has_ended` on, with the planted bugs `forget-a-missed-fork`, `overlook-a-lost-ticket`,
+`take-a-draft-for-a-file` and `look-only-for-a-leader`. On real processes, `a_pause_of_another_node_keeps_no_lost_commit_out_of_the_file`. The model has the missed fork and the draft. It has neither tickets nor the other holders.
+
+**Cost.** Any data node that was away for a recovery of two histories keeps its copies twice, even if it was of the oracles' history, and its file may repeat the first one's lines.
+The later `recover` stops the cluster for a few seconds. A node that starts reads the end of each log once more, and a suspect one waits up to 10 s for silent holders.
+
+## What remains
+
+- If every other holder of a shard is silent for 10 s, they may be gone for good, so the node opens its copy as well as keeping one aside. Should they return unevicted, either history may win, or the two be mixed.
+  So it is if they have restarted and had committed nothing. A leap of the served shards' terms would close that, and was not tried.
+- A recovery that saw no fork, as after the loss of two oracles, also wipes out the evidence, and notes nothing. A node that was away for it, and for an earlier wrong `vouch`, is overwritten.
+- A prepare within two seconds of the moment at which running oracles' folders were copied has a ticket that both histories reserved. That disk is just what a power cut could have left.

@@ -26,6 +26,10 @@ Commits that only those copies have will not be in the database, even with --kee
 const SET_ASIDE: &str = "\
 nothing was discarded, but commits that only the lost history had may be gone
 check your own records from when the oracles' folders were copied";
+const LISTS: &str = "\
+Every group has a leader. But some nodes have set aside copies from a history that the oracles have lost.
+This will write their changes to a file, and discard nothing.
+The cluster will serve nobody until this has finished, and its oracles and data nodes will restart.";
 const RESUMES: &str =
     "An earlier recovery has stopped the cluster, and did not finish. This will finish it.";
 const IN_PART: &str = "\
@@ -90,7 +94,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         None if done.is_overtaken => {
             say("another run has ended this recovery, and discarded nothing")?
         }
-        None if done.sets_copies_aside || done.changes > 0 => say(SET_ASIDE)?,
+        None if done.sets_copies_aside || done.lists_copies || done.changes > 0 => say(SET_ASIDE)?,
         None => say(describe_no_known_loss(done.unproven_after))?,
         Some(Loss::After(cut)) => say(format!(
             "the cluster is as it was at {}; {} since then are in {}",
@@ -106,6 +110,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             counted(done.changes, "change"),
             path.display()
         ))?;
+    }
+    if done.lists_copies && done.groups.is_empty() {
+        return Ok(());
     }
     let groups = counted(done.groups.len(), "group");
     if done.evicted.is_empty() {
@@ -158,6 +165,7 @@ fn describe_risk(cut: Option<Timestamp>) -> String {
 
 fn describe(plan: &RecoveryPlan, file: &Path) -> String {
     match plan.loss {
+        None if plan.lists_copies => format!("{LISTS}\n"),
         None => describe_groups(plan),
         Some(Loss::InPart) => format!("{IN_PART}\n"),
         Some(Loss::After(cut)) => format!(

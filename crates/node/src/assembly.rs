@@ -7,7 +7,7 @@ use base::{GroupId, Host, NodeId};
 use multiraft::{Commons, GroupSpec, ReplicaStatus, Replicas};
 use placement::{ClusterMap, Holdings, MapReplica, Membership, Reporter, Role};
 use rpc::{Links, Server, Switch};
-use shard::{AskSetAside, AskSetAsideDiscards, SetAside};
+use shard::{AskSetAside, AskSetAsideDiscards, NoteListed, SetAside};
 use storage::{Disk, DiskError};
 
 use crate::bootstrap_record::{BootstrapRecord, Stance};
@@ -340,9 +340,9 @@ impl Assembly {
         marker.follow(async move |known| maps.map_when(|it| it.cluster_version() > known).await);
         let oracle = oracle_membership::oracle_client(host, links, &placement);
         let witnessed = self.await_witness(&oracle, &disk, reliance).await;
-        saved
-            .catch_up(host, links, (&disk, &set_aside), &placement)
-            .await?;
+        let (copies, evidence) = ((&disk, &*set_aside), (&*incarnation, &witnessed));
+        (saved.catch_up(host, links, copies, &placement, evidence)).await?;
+        self.review(&set_aside)?;
         host.spawn(saved_positions.keep_up(host.clone(), reporter.clone()));
 
         let id = placement.membership().node;
@@ -468,13 +468,20 @@ impl Assembly {
 
     fn incarnation(&self, disk: &Disk) -> Result<Rc<SavedIncarnation>, DiskError> {
         let (log, bulletin) = (disk.log.clone(), self.reporter.bulletin());
-        SavedIncarnation::load(&self.host, &self.links, &self.server, log, bulletin)
+        SavedIncarnation::load(
+            &self.host,
+            &self.links,
+            &self.server,
+            log,
+            bulletin,
+            self.config.role,
+        )
     }
 
     /// Answers `recover` for the copies that are set aside. The saved incarnation must have been entered.
     fn set_aside(&self, disk: &Disk) -> Result<Rc<SetAside>, DiskError> {
-        let (settings, generation) = (&self.config.settings.shard, self.links.generation().get());
-        let copies = Rc::new(SetAside::open(&self.host, disk, settings, generation)?);
+        let copies = Rc::new(SetAside::new(&self.host, disk, &self.config.settings.shard));
+        self.review(&copies)?;
         let (host, own) = (self.host.clone(), copies.clone());
         (self.server).on_request(move |AskSetAside, responder| {
             responder.reply(&host.or_halt(own.unlisted()))
@@ -484,7 +491,20 @@ impl Assembly {
             let (host, links, copies) = own.clone();
             async move { host.or_halt(copies.discards(request, links.generation().get()).await) }
         });
+        let own = (self.host.clone(), self.links.clone(), copies.clone());
+        self.server.serve(move |NoteListed(name)| {
+            let (host, links, copies) = own.clone();
+            async move { host.or_halt(copies.note_listed(name, links.generation().get()).await) }
+        });
         Ok(copies)
+    }
+
+    /// Has `status` tell of the copies that no finished recovery has listed.
+    fn review(&self, copies: &SetAside) -> Result<(), DiskError> {
+        copies.start_in(self.links.generation().get())?;
+        let has_any = !copies.unlisted()?.is_empty();
+        self.reporter.bulletin().warn_of_unlisted_copies(has_any);
+        Ok(())
     }
 
     fn notary(&self, disk: &Disk, identity: Option<Identity>) -> Result<Rc<Notary>, StartError> {

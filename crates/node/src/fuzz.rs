@@ -112,6 +112,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::AskToResolve => Bodies::request::<shard::AskToResolve>(),
         Method::SetAside => Bodies::request::<shard::AskSetAside>(),
         Method::SetAsideDiscards => Bodies::request::<shard::AskSetAsideDiscards>(),
+        Method::SetAsideListed => Bodies::request::<shard::NoteListed>(),
         Method::Discards => Bodies::request::<shard::AskDiscards>(),
         Method::UnconfirmedTimestamps => oracle::fuzz::UNCONFIRMED_TIMESTAMPS,
         Method::Second => oracle::fuzz::SECOND,

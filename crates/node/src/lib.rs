@@ -32,6 +32,7 @@ mod oracle_membership;
 mod positions;
 mod register;
 mod repair;
+mod rival_copies;
 mod saved_map;
 mod stop;
 

@@ -90,11 +90,7 @@ pub(crate) async fn is_every_slot_served(links: &Links, map: &ClusterMap) -> boo
     true
 }
 
-pub(crate) async fn served_slots(
-    links: &Links,
-    map: &ClusterMap,
-    shard: &ShardInfo,
-) -> Option<SlotRange> {
+async fn served_slots(links: &Links, map: &ClusterMap, shard: &ShardInfo) -> Option<SlotRange> {
     let ask = |id| links.to(&map.node(id).address).call(&AskReport, TIMEOUT);
     let answers = join_all(shard.holders().map(ask)).await;
     let mut reports = answers.into_iter().flatten();

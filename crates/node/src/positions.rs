@@ -12,8 +12,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{GroupId, Host, Timestamp, codec};
-use multiraft::{GroupSpec, Position};
-use oracle::Reliance;
+use multiraft::GroupSpec;
+use oracle::{Recorded, Reliance, Ticket};
 use placement::{OracleCommits, Reporter};
 use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
@@ -80,7 +80,7 @@ pub(crate) fn report_reliance(
 
 /// What a data node that starts has learnt of how far its shards had got.
 pub(crate) enum Witnessed {
-    UpTo(BTreeMap<GroupId, Position>),
+    UpTo(Box<Recorded>),
     /// The oracle is lost, and the recovery that will bring it back needs the shards first. It has the
     /// operator's word that no disk is old. A disk that is empty may have held anything.
     Nothing {
@@ -110,20 +110,41 @@ impl Witnessed {
                     reporter.waiting(ORACLES_ARE_BEHIND);
                     host.sleep(TIMEOUT).await;
                 }
-                Ok(Ok(Some(it))) => return Self::UpTo(it.recorded.shards),
+                Ok(Ok(Some(it))) => return Self::UpTo(it.recorded.into()),
                 _ => {
                     reporter.waiting("the oracle has no primary, to say how far the shards had got")
                 }
             }
         }
-        Self::UpTo(BTreeMap::new())
+        Self::Nothing { is_empty: false }
+    }
+
+    /// The shards on `disk` that have prepared under a ticket which the oracles never issued, each with one
+    /// such. The lost history may have committed it, though no finish shows a fork.
+    pub fn lost_tickets(&self, disk: &Disk) -> Result<BTreeMap<GroupId, Ticket>, DiskError> {
+        let Self::UpTo(recorded) = self else {
+            return Ok(BTreeMap::new());
+        };
+        let is_lost = |&Ticket(issued): &Ticket| {
+            let reliance = Reliance {
+                issued,
+                ..Reliance::default()
+            };
+            recorded.has_lost(reliance) && !base::planted!("overlook-a-lost-ticket")
+        };
+        let mut lost = BTreeMap::new();
+        for group in (disk.log.groups().into_iter()).filter(|it| it.shard().is_some()) {
+            let mut tickets = shard::tickets_in_doubt(disk, group)?.into_iter();
+            lost.extend(tickets.rfind(is_lost).map(|it| (group, it)));
+        }
+        Ok(lost)
     }
 
     /// A replica that awaits word is given none. It takes its part once the recovery restarts the node.
     pub fn inform(&self, spec: GroupSpec) -> GroupSpec {
         match self {
-            Self::UpTo(positions) => GroupSpec {
-                committed: positions.get(&spec.id).map(|it| (it.term, it.index)),
+            Self::UpTo(recorded) => GroupSpec {
+                committed: recorded.shards.get(&spec.id).map(|it| (it.term, it.index)),
                 ..spec
             },
             Self::Nothing { is_empty } => GroupSpec {

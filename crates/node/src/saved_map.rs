@@ -7,21 +7,20 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{ClusterVersion, GroupId, Host, ShardId};
-use futures_util::future::join_all;
-use placement::{ClusterMap, Reporter, Stage};
+use base::{ClusterVersion, GroupId, Host, NodeId, ShardId, Timestamp};
+use placement::{ClusterMap, Reporter};
 use rpc::Links;
 use shard::{CopyName, SetAside};
 use storage::{Disk, DiskError, Log};
 
 use crate::StartError;
 use crate::identity::Identity;
-use crate::old_copies::{is_every_slot_served, served_slots};
+use crate::incarnation::SavedIncarnation;
+use crate::positions::Witnessed;
+use crate::rival_copies::{self, Rivals};
 
 /// The pause between looks at whether the maps have been merged.
 const PAUSE: Duration = Duration::from_millis(100);
-/// Longer than a shard that is served goes without a leader.
-const ELECTION: Duration = Duration::from_millis(1500);
 
 pub(crate) const MAP_IS_BEHIND: &str = "it has had a part in splits or moves that the oracles have lost, since \
     two oracles went on from old folders while it was away; run `ledgerline recover`";
@@ -62,70 +61,78 @@ impl SavedMap {
         Ok(())
     }
 
-    /// Saves the oracles' map, once that has all of the saved one that it is going to.
+    /// Saves the oracles' map, once that has all of the saved one that it is going to. First it sets
+    /// aside any replica that a lost history may have left.
     pub async fn catch_up(
         &mut self,
         host: &Host,
         links: &Links,
         (disk, set_aside): (&Disk, &SetAside),
         placement: &placement::Client,
+        (incarnation, witnessed): (&SavedIncarnation, &Witnessed),
     ) -> Result<(), StartError> {
         while self.awaits_a_merge_into(&placement.map()) {
             self.reporter.waiting(MAP_IS_BEHIND);
             host.sleep(PAUSE).await;
         }
-        let map = placement.map();
-        let has_begun =
-            !set_aside.unfinished()?.is_empty() && !base::planted!("forget-an-unfinished-copy");
-        if (has_begun || self.may_be_of_a_lost_history(&map))
-            && !base::planted!("open-a-lost-historys-copy")
-        {
+        let (map, parted) = (placement.map(), incarnation.missed_fork());
+        set_aside.drop_unfinished().await?;
+        let suspects = self.suspects(&map, disk, parted, witnessed)?;
+        if !suspects.is_empty() && !base::planted!("open-a-lost-historys-copy") {
             self.reporter.waiting(SETTING_ASIDE);
-            let superseded = superseded_copies(host, links, disk, placement).await?;
-            self.make_way(&map, &superseded, disk, set_aside).await?;
+            let rivals = rival_copies::find(host, links, disk, placement).await?;
+            let rivals_of = |it: &CopyName| rivals.get(&it.group).copied();
+            for name in &suspects {
+                // A recovery goes on from a copy that has no rivals, and lists its changes. Any other is
+                // kept even if it is opened too, since a later leader may overwrite it.
+                let is_needed = self.is_in_recovery(&map)
+                    && is_held(&map, name.group, self.identity.membership.node)
+                    && rivals_of(name).is_none_or(|it| it == Rivals::TooFew);
+                if !is_needed && !base::planted!("erase-a-lost-historys-copy") {
+                    set_aside.keep(*name, parted).await?;
+                }
+            }
+            // These are refilled. Those that this node no longer holds are left for `old_copies` to discard.
+            for name in (suspects.iter()).filter(|it| rivals_of(it) == Some(Rivals::GoneOn)) {
+                multiraft::erase(disk, name.group).await?;
+            }
             self.advance(map).await?;
         }
+        incarnation.forget_missed_fork().await?;
         self.advance(placement.map()).await?;
         let placement = placement.clone();
         self.reporter.offer_map(move || placement.map());
         Ok(())
     }
 
-    /// A history that changed no map shows only as a fork. A node that starts behind that fence cannot tell
-    /// which side it is on, since the oracles' log has leapt past both.
-    fn may_be_of_a_lost_history(&self, map: &ClusterMap) -> bool {
-        map.has_merged(&self.get())
-            || map.cluster_version() >= ClusterVersion::V7 && self.is_joining_histories()
+    /// Names the replicas that may be of a lost history, which `parted` then if a recovery has said so.
+    fn suspects(
+        &self,
+        map: &ClusterMap,
+        disk: &Disk,
+        parted: Option<Timestamp>,
+        witnessed: &Witnessed,
+    ) -> Result<Vec<CopyName>, DiskError> {
+        if map.cluster_version() < ClusterVersion::V7 {
+            return Ok(Vec::new());
+        }
+        let of_all = (parted.is_some() || map.has_merged(&self.get()))
+            .then(|| self.get().version() ^ parted.unwrap_or_default().0);
+        let tickets = witnessed.lost_tickets(disk)?;
+        let name = |group| {
+            let history = of_all.or(tickets.get(&group).map(|it| it.0.0))?;
+            Some(CopyName { history, group })
+        };
+        let on_disk = BTreeSet::from_iter(multiraft::groups_on_disk(disk)?);
+        Ok(on_disk.into_iter().filter_map(name).collect())
+    }
+
+    fn is_in_recovery(&self, map: &ClusterMap) -> bool {
+        self.is_joining_histories() || map.has_merged(&self.get())
     }
 
     fn is_joining_histories(&self) -> bool {
         (self.reporter.bulletin().incarnation()).is_some_and(|it| it.fork().is_some())
-    }
-
-    /// Sets aside each copy that this node will not open under `map`. It then erases the
-    /// `superseded`, so that they are refilled. The others are left for `old_copies` to discard.
-    async fn make_way(
-        &self,
-        map: &ClusterMap,
-        superseded: &BTreeSet<GroupId>,
-        disk: &Disk,
-        set_aside: &SetAside,
-    ) -> Result<(), DiskError> {
-        let (node, map_version) = (self.identity.membership.node, self.get().version());
-        for group in BTreeSet::from_iter(multiraft::groups_on_disk(disk)?) {
-            let is_held = map
-                .groups()
-                .any(|it| group == it.id.into() && it.is_held_by(node));
-            if (superseded.contains(&group) || !is_held)
-                && !base::planted!("erase-a-lost-historys-copy")
-            {
-                set_aside.keep(CopyName { map_version, group }).await?;
-            }
-        }
-        for &group in superseded {
-            multiraft::erase(disk, group).await?;
-        }
-        set_aside.drop_unfinished().await
     }
 
     /// A recovery that has gone on without this node's splits and moves has given them up, unless it is
@@ -157,38 +164,6 @@ impl SavedMap {
     }
 }
 
-/// The node's copy of each shard that others serve without it. Both histories may have used the same terms,
-/// so that copy could win an election with its own slots and members.
-async fn superseded_copies(
-    host: &Host,
-    links: &Links,
-    disk: &Disk,
-    placement: &placement::Client,
-) -> Result<BTreeSet<GroupId>, DiskError> {
-    let mut superseded = BTreeSet::new();
-    let (node, deadline) = (placement.membership().node, host.now() + ELECTION);
-    while host.now() < deadline {
-        let (map, on_disk) = (placement.map(), multiraft::groups_on_disk(disk)?);
-        let held = (map.shards().iter())
-            .filter(|it| it.is_held_by(node) && on_disk.contains(&it.id.into()));
-        let served = join_all(held.clone().map(|it| served_slots(links, &map, it))).await;
-        for (shard, _) in held
-            .zip(served)
-            .filter(|(it, slots)| *slots == Some(it.slots))
-        {
-            superseded.insert(shard.id.into());
-        }
-        // A child that is being founded has no rows, so a copy with its id holds nothing of it.
-        let children = map.splits().iter().filter(|it| it.stage == Stage::Founding);
-        for child in children
-            .map(|it| it.child.id.into())
-            .filter(|it| on_disk.contains(it))
-        {
-            if is_every_slot_served(links, &map).await {
-                superseded.insert(child);
-            }
-        }
-        host.sleep(PAUSE).await;
-    }
-    Ok(superseded)
+fn is_held(map: &ClusterMap, group: GroupId, node: NodeId) -> bool {
+    (map.groups()).any(|it| group == it.id.into() && it.is_held_by(node))
 }

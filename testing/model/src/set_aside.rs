@@ -2,12 +2,13 @@
 //!
 //! Half of that commit is in the replica's store, and half in its log. The node copies both, labels the copy,
 //! flushes, erases the replica, saves the merged map and opens the shard. It may crash at any step, and its
-//! store then forgets any number of its newest writes. `recover` lists the copy, and may be interrupted.
+//! store then forgets any number of its newest writes. `recover` lists the copy, and may be interrupted,
+//! or end while the node is down.
 
 use crate::search::Model;
 
 const MAX_UNFLUSHED: usize = 6;
-const RECOVERIES: u8 = 2;
+const RECOVERIES: u8 = 3;
 
 /// Each drops one rule.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -19,8 +20,9 @@ pub enum Fault {
     SaveTheMapFirst,
     CopyAgainThoughLabelled,
     EndBeforeTheNodeHasStarted,
-    ListOnlyOnce,
+    TakeADraftForAFile,
     ListForEver,
+    ForgetAMissedFork,
 }
 
 pub struct SetAside(pub Option<Fault>);
@@ -44,6 +46,7 @@ pub enum Step {
     List,
     Interrupt,
     EndTheRecovery,
+    EndWithoutTheNode,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Hash)]
@@ -79,6 +82,8 @@ pub struct State {
     is_open: bool,
     draft: Option<Halves>,
     recoveries: u8,
+    /// Whether one has ended that took the node to be up.
+    was_asked: bool,
     /// How many finished files have the whole commit.
     files: u8,
 }
@@ -92,6 +97,14 @@ impl State {
         self.stores[self.unflushed + 1] = self.store();
         self.unflushed += 1;
         change(&mut self.stores[self.unflushed]);
+    }
+
+    fn note_listed(&mut self) {
+        if let Label::Unlisted | Label::ListedIn(_) = self.store().label {
+            let label = Label::ListedIn(self.recoveries);
+            self.write(|store| store.label = label);
+            self.keep_writes(self.unflushed);
+        }
     }
 
     fn keep_writes(&mut self, count: usize) {
@@ -151,7 +164,7 @@ impl SetAside {
             (false, false) => 0,
         };
         if let Label::ListedIn(recovery) = label
-            && (recovery < it.recoveries || self.drops(Fault::ListOnlyOnce))
+            && recovery < it.recoveries
             && !self.drops(Fault::ListForEver)
         {
             it.write(|store| store.label = Label::Listed);
@@ -169,16 +182,22 @@ impl SetAside {
                 require(it.is_open || self.drops(Fault::EndBeforeTheNodeHasStarted))?;
                 it.draft = Some(Halves::default());
                 if let Label::Unlisted | Label::ListedIn(_) = it.store().label {
-                    let label = Label::ListedIn(it.recoveries);
                     it.draft = Some(it.store().copy);
-                    it.write(|store| store.label = label);
-                    it.keep_writes(it.unflushed);
+                }
+                if self.drops(Fault::TakeADraftForAFile) {
+                    it.note_listed();
                 }
             }
             Step::Interrupt => it.draft = None,
             Step::EndTheRecovery => {
                 it.files += u8::from(it.draft.take()? == WHOLE);
-                it.recoveries += 1;
+                it.note_listed();
+                (it.recoveries, it.was_asked) = (it.recoveries + 1, true);
+                self.restart(&mut it, 0);
+            }
+            Step::EndWithoutTheNode => {
+                (it.recoveries, it.draft) = (it.recoveries + 1, None);
+                it.is_map_saved |= self.drops(Fault::ForgetAMissedFork);
                 self.restart(&mut it, 0);
             }
         }
@@ -197,7 +216,7 @@ impl Model for SetAside {
     fn steps(&self, state: &State, next: &mut impl FnMut(Step, State)) {
         use Step::*;
         let crashes = (0..=state.unflushed).map(Crash);
-        for step in crashes.chain([Work, List, Interrupt, EndTheRecovery]) {
+        for step in crashes.chain([Work, List, Interrupt, EndTheRecovery, EndWithoutTheNode]) {
             if let Some(after) = self.after(*state, step) {
                 next(step, after);
             }
@@ -209,7 +228,7 @@ impl Model for SetAside {
         let verdicts = [
             ((0..2).any(|half| !replica[half] && !copy[half]), DESTROYED),
             (it.is_open && replica.contains(&true), OPENED),
-            (it.recoveries > 0 && it.files == 0, UNLISTED),
+            (it.was_asked && it.files == 0, UNLISTED),
             (it.files > 1, REPEATED),
         ];
         verdicts.iter().find(|it| it.0).map(|it| it.1)
@@ -234,7 +253,8 @@ mod tests {
             (SaveTheMapFirst, OPENED),
             (CopyAgainThoughLabelled, DESTROYED),
             (EndBeforeTheNodeHasStarted, UNLISTED),
-            (ListOnlyOnce, UNLISTED),
+            (TakeADraftForAFile, UNLISTED),
+            (ForgetAMissedFork, OPENED),
             (ListForEver, REPEATED),
         ] {
             let found = shortest(&SetAside(Some(fault))).violation;

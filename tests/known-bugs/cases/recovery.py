@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from rig import case, expect
@@ -325,7 +326,7 @@ def recover_says_that_no_commit_is_lost_only_if_it_knows(db):
     expect("so no commit is lost" not in said, "recover says that no commit is lost")
 
 
-def check_the_file_after_a_wrong_vouch(db, *options, splits):
+def check_the_file_after_a_wrong_vouch(db, *options, splits, pauses=False):
     """Every folder but that of data-1 goes back, and is vouched for. Only data-1 then has two commits, of which one has spilled."""
     session, old = bank(db), ["oracle-1", "oracle-2", "oracle-3", "data-2", "data-3"]
     session("CREATE TABLE notes (id int PRIMARY KEY, note text)")
@@ -355,7 +356,14 @@ def check_the_file_after_a_wrong_vouch(db, *options, splits):
         expect(until(serves_once_vouched_for, 60, 0.5), "set-up: the old folders do not serve")
         launch("data-1")
         expect(until(lambda: "that the oracles have lost" in db.log("data-1"), 60), "set-up: data-1 sees no second history")
-        said = must(db.command("recover", "--yes", *options))
+        with ThreadPoolExecutor() as pool:
+            recovery = pool.submit(db.command, "recover", "--yes", *options, timeout=120)
+            if pauses:
+                expect(until(lambda: "has stopped the cluster" in db.log("data-2"), 60, 0.002), "set-up: no fence was raised")
+                launch.running["data-2"].send_signal(signal.SIGSTOP)
+                time.sleep(5)
+                launch.running["data-2"].send_signal(signal.SIGCONT)
+            said = must(recovery.result())
         lines = [json.loads(line) for file in db.folder.glob("discarded-*.jsonl") for line in file.read_text().splitlines()]
         for value, count in [("777", 200), ("lost" * 100, 40000)]:
             ids = sorted(int(it["after"][0]) for it in lines if "commit" in it and (it["after"] or [])[1:] == [value])
@@ -373,3 +381,35 @@ def commits_that_only_a_lost_historys_copy_has_are_in_the_file(db):
 @case("lost", control=False, coordinators=1, seconds=240)
 def commits_of_a_lost_history_with_a_split_are_in_the_file_though_later_ones_are_kept(db):
     check_the_file_after_a_wrong_vouch(db, "--keep-later", splits=True)
+
+
+@case("lost", control=False, coordinators=1, seconds=240)
+def a_pause_of_another_node_keeps_no_lost_commit_out_of_the_file(db):
+    """No shard has a leader while data-1 asks whether they have gone on without it."""
+    check_the_file_after_a_wrong_vouch(db, splits=False, pauses=True)
+
+
+@case("lost", control=False, coordinators=1, seconds=240)
+def a_lost_history_is_kept_though_its_node_was_away_as_two_oracles_were_given_up(db):
+    """That recovery sees no fork, and its leap wipes out what would show one."""
+    session, old = bank(db), ["oracle-1", "oracle-2", "oracle-3", "data-2", "data-3"]
+    time.sleep(6)
+    session("SELECT count(*) FROM accounts")
+    with launcher(db) as launch:
+        with db.frozen(*db.pids):
+            for name in old:
+                subprocess.run(["cp", "-a", "--sparse=always", db.folder / name, db.folder.parent / name], check=True)
+        insist(db, "UPDATE accounts SET balance = 777 WHERE balance = 0")
+        db.kill("data-2")
+        insist(db, "UPDATE accounts SET balance = 0")
+        db.kill(*db.pids)
+        for name in old:
+            db.wipe(name)
+            (db.folder.parent / name).rename(db.folder / name)
+        launch(*old, "coordinator-1")
+        expect(until(lambda: db.command("vouch", "--all") and answer(db, "SELECT count(*) FROM accounts"), 60, 0.5), "set-up: the old folders do not serve")
+        for name in old[:2]:
+            launch.running[name].kill()
+        must(db.command("recover", "--yes"))
+        launch("data-1")
+        expect(until(lambda: "set aside" in db.log("data-1"), 15), "data-1 has set nothing aside")

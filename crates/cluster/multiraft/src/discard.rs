@@ -26,6 +26,7 @@ pub fn groups_on_disk(disk: &Disk) -> Result<Vec<GroupId>, DiskError> {
         GroupId::INCARNATION,
         GroupId::POSITIONS,
         GroupId::REINSTATEMENTS,
+        GroupId::SET_ASIDE,
     ];
     groups.retain(|group| !corners.contains(group));
     (disk.store).scan(GroupId::NODE, Space::Local, &[], None, &mut |key, _| {

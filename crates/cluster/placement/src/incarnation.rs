@@ -13,6 +13,9 @@ use base::{ClusterId, Generation, GroupId, NodeId, Timestamp};
 use multiraft::Position;
 use serde::{Deserialize, Serialize};
 
+const UNLISTED_COPIES: &str = "has set aside copies that may have commits which the cluster has lost; \
+    run `ledgerline recover` to write those to a file";
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnation {
     pub cluster: ClusterId,
@@ -25,8 +28,8 @@ pub struct Incarnation {
     /// accepted that its transaction may be left in part.
     pub written_off: Timestamp,
     /// While it is fenced: where each last copy's log ended, before it went on alone. See also [`Self::FORK`],
-    /// [`Self::unwitnessed_losses`] and [`Self::lossless_since`], which are kept here since this struct can
-    /// gain no field.
+    /// [`Self::unwitnessed_losses`], [`Self::lossless_since`] and [`Self::last_fork`], which are kept here
+    /// since this struct can gain no field.
     pub last_copies: BTreeMap<GroupId, Position>,
 }
 
@@ -53,6 +56,20 @@ impl Incarnation {
     /// The last moment that the oracles' history shares with every shard's, if they have parted.
     pub fn fork(&self) -> Option<Timestamp> {
         Some(Timestamp(self.last_copies.get(&Self::FORK)?.index))
+    }
+
+    /// Stays among the last copies for good, from cluster version 7.
+    const LAST_FORK: GroupId = GroupId::SET_ASIDE;
+
+    /// The [`Self::FORK`] of the latest recovery that had one, which may have ended.
+    pub fn last_fork(&self) -> Option<Position> {
+        self.last_copies.get(&Self::LAST_FORK).copied()
+    }
+
+    /// Keeps any fork on record, for the nodes that are away until the recovery has ended.
+    pub fn remember_fork(&mut self) {
+        let fork = self.last_copies.get(&Self::FORK).copied();
+        (self.last_copies).extend(fork.map(|it| (Self::LAST_FORK, it)));
     }
 
     /// Stays among the last copies for good, from cluster version 7. Its index is a count.
@@ -96,8 +113,8 @@ impl Incarnation {
             index,
             ..Position::ORIGIN
         };
-        self.last_copies =
-            BTreeMap::from_iter((index > 0).then_some((Self::UNWITNESSED_LOSSES, count)));
+        self.last_copies.retain(|it, _| *it == Self::LAST_FORK);
+        (self.last_copies).extend((index > 0).then_some((Self::UNWITNESSED_LOSSES, count)));
     }
 
     /// That of a cluster which has never been recovered.
@@ -138,6 +155,7 @@ struct Board {
     is_disk_filling: AtomicBool,
     cluster_room: crate::room::SharedRoom,
     hold_warnings: Mutex<Vec<String>>,
+    has_unlisted_copies: AtomicBool,
 }
 
 impl Bulletin {
@@ -199,8 +217,13 @@ impl Bulletin {
         *self.0.hold_warnings.lock().expect("no holder panics") = texts;
     }
 
+    /// Has this node report whether it has set copies aside whose changes are in no file.
+    pub fn warn_of_unlisted_copies(&self, has_any: bool) {
+        self.0.has_unlisted_copies.store(has_any, SeqCst);
+    }
+
     pub(crate) fn with_warnings(&self, mut vitals: crate::Vitals) -> crate::Vitals {
-        let (texts, is_urgent) = (
+        let (mut texts, is_urgent) = (
             self.0
                 .hold_warnings
                 .lock()
@@ -208,6 +231,9 @@ impl Bulletin {
                 .clone(),
             false,
         );
+        if self.0.has_unlisted_copies.load(SeqCst) {
+            texts.push(UNLISTED_COPIES.into());
+        }
         (vitals.warnings).extend(
             texts
                 .into_iter()

@@ -62,6 +62,8 @@ pub struct RecoveryPlan {
     pub has_forked: bool,
     /// Nodes of a lost history will set aside their copies of the shards that others serve.
     pub sets_copies_aside: bool,
+    /// Every group has a leader, but copies were set aside whose changes are in no file.
+    pub lists_copies: bool,
     /// Another run ended the recovery, and `loss` is what that one chose.
     pub is_overtaken: bool,
 }
@@ -309,6 +311,7 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
         let is_resumed = fence.is_up() && !self.agreed.is_under_way();
         let plan = RecoveryPlan {
             is_resumed,
+            lists_copies: self.has_only_copies_to_list(scene, fence).await,
             likely_cut: scene.likely_cut(fence.incarnation()),
             ..scene.plan()
         };
@@ -334,6 +337,14 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
             }
             None => Ok(false),
         }
+    }
+
+    async fn has_only_copies_to_list(&self, scene: &Scene<'_>, fence: &Fence) -> bool {
+        !self.agreed.is_under_way()
+            && !fence.is_up()
+            && is_all_led(scene.survey, scene.findings)
+            && (export::find_set_aside(scene.survey, &fence.links).await)
+                .is_some_and(|it| !it.is_empty())
     }
 
     async fn take_in_a_fork(
@@ -429,9 +440,13 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
         if !fence.raise(scene.survey, [].into()).await || lost_maps::is_awaited(scene.survey) {
             return Ok(false);
         }
+        let Some(set_aside) = export::find_set_aside(scene.survey, &fence.links).await else {
+            return Ok(false);
+        };
         let oracle = self.oracle(scene, fence);
         let confirm = |plan| self.agreed.add(plan, &mut self.confirm).map(drop);
-        let judgement = scene.judge(fence, &oracle, &mut self.later, confirm).await;
+        let to_list = (&mut self.later, &set_aside[..]);
+        let judgement = scene.judge(fence, &oracle, to_list, confirm).await;
         // A survey is not of one moment, so a split may have ended between the reports of its two halves.
         let slots = Vec::from_iter(moment::leaders(scene.survey).filter_map(|(_, it)| it.slots));
         let is_settled = self.slots_seen.replace(slots) == self.slots_seen;
@@ -444,7 +459,8 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
             Judgement::Pending => return Ok(false),
             Judgement::GoBack(_) => {}
             Judgement::Whole | Judgement::KeepLater => {
-                let Some(changes) = scene.list_set_aside(fence, &mut self.later).await? else {
+                let listed = scene.list_set_aside(fence, &mut self.later, &set_aside);
+                let Some(changes) = listed.await? else {
                     return Ok(false);
                 };
                 self.agreed.changes = changes;
@@ -469,6 +485,7 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
         }
         self.whole_at = (scene.likely_cut(fence.incarnation()))
             .filter(|_| !base::planted!("reclaim-only-by-tombstones"));
+        export::note_listed(&fence.links, &set_aside).await;
         fence.lift(scene.survey, judgement, now.timestamp);
         self.admin.reopen(fence, &scene.lost_groups()).await?;
         Ok(true)
@@ -496,7 +513,7 @@ fn is_sending_rows_to_a_child(survey: &Survey) -> bool {
 
 impl RecoveryPlan {
     fn is_under_way(&self) -> bool {
-        self.is_resumed || self.has_forked || !self.groups.is_empty()
+        self.is_resumed || self.has_forked || self.lists_copies || !self.groups.is_empty()
     }
 
     /// Takes in whatever is new in `plan`, once that is confirmed. Returns whether anything was.
@@ -525,6 +542,7 @@ impl RecoveryPlan {
             likely_cut,
             has_forked,
             sets_copies_aside,
+            lists_copies,
             is_overtaken: _,
             unproven_after: _,
         } = news;
@@ -538,6 +556,7 @@ impl RecoveryPlan {
         self.is_resumed |= is_resumed;
         self.has_forked |= has_forked;
         self.sets_copies_aside |= sets_copies_aside;
+        self.lists_copies |= lists_copies;
         Ok(true)
     }
 

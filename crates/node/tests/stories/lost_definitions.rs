@@ -157,7 +157,7 @@ fn a_copy_that_is_stale_beyond_the_retention_serves_and_loses_only_its_own_chang
     }
 }
 
-fn lose_every_message(cluster: &Cluster<'_>, lost: Method) {
+pub fn lose_every_message(cluster: &Cluster<'_>, lost: Method) {
     cluster.sim.network().intercept(move |frame| {
         match rpc::labels(frame.bytes).any(|it| it == Label::Message(lost)) {
             true => Fate::Lose,

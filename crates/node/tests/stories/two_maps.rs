@@ -1,18 +1,15 @@
 //! The oracles go on from old disks, and so the cluster has two maps. Only data nodes have the lost one.
 
-use std::ops::ControlFlow;
-
-use base::{GroupId, ShardId, Slot};
+use base::{ShardId, Slot};
 use futures_util::future::join;
-use node::{Discard, Later, SplitOrder, Spread};
+use node::{Discard, Later, RecoverError, SplitOrder, Spread};
 use rpc::Method;
-use storage::Space;
 
 use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, Recover, everyone, tell, tell_catching};
 use crate::cold_copies::{Copies, split};
 use crate::four_disks::{put_back_behind, read_no_half};
 use crate::last_copy::{RESOLVING, add_to_every_row, count, fill};
-use crate::last_of_a_split::lose_every;
+use crate::lost_definitions::lose_every_message;
 use crate::whole_books::fill_two_shards;
 
 const NEWCOMERS: [&str; 3] = ["data-7", "data-8", "data-9"];
@@ -419,6 +416,12 @@ async fn leave_a_commit_to_one_copy(
     parent: Option<ShardId>,
     is_finished: bool,
 ) {
+    go_on_without_a_commit(cluster, parent, is_finished).await;
+    cluster.start(&DATA[..1]);
+    cluster.settled().await;
+}
+
+async fn go_on_without_a_commit(cluster: &Cluster<'_>, parent: Option<ShardId>, is_finished: bool) {
     fill(cluster).await;
     cluster.sim.sleep(A_WHILE / 2).await;
     count(cluster).await;
@@ -430,7 +433,7 @@ async fn leave_a_commit_to_one_copy(
     if is_finished {
         commit_once_more(cluster).await;
     } else {
-        lose_every(cluster, Method::Finish);
+        lose_every_message(cluster, Method::Finish);
         add_to_every_row(cluster).await;
         cluster.crash(&ORACLES);
         cluster.sim.sleep(RESOLVING).await;
@@ -440,8 +443,6 @@ async fn leave_a_commit_to_one_copy(
     copies.put_back(cluster).await;
     cluster.settled().await;
     cluster.admin().vouch_for_all().await.unwrap();
-    cluster.start(&DATA[..1]);
-    cluster.settled().await;
 }
 
 #[test]
@@ -487,7 +488,7 @@ fn so_is_one_of_a_history_in_which_the_map_never_changed() {
 
 #[test]
 fn a_node_that_had_no_room_sets_its_copies_aside_though_the_recovery_has_ended() {
-    tell_catching(&["forget-an-unfinished-copy"], async |cluster| {
+    tell_catching(&["forget-a-missed-fork"], async |cluster| {
         leave_a_commit_to_one_copy(cluster, None, true).await;
         let machine = cluster.machine(DATA[0]);
         machine.drive().fill_up_to(32 << 20);
@@ -501,14 +502,159 @@ fn a_node_that_had_no_room_sets_its_copies_aside_though_the_recovery_has_ended()
         join(recover(cluster, false), exit).await;
         machine.drive().mend();
         cluster.start(&DATA[..1]);
-        assert_serves(cluster, &DATA).await;
-
-        let (store, mut keys) = (machine.disk().store, 0);
-        let mut count_key = |_: &[u8], _: &[u8]| {
-            keys += 1;
-            ControlFlow::Continue(())
-        };
-        (store.scan(GroupId::SET_ASIDE, Space::State, &[], None, &mut count_key)).unwrap();
-        assert!(keys >= 20, "its rows were not set aside");
+        assert_a_later_run_lists_each_row_once(cluster).await;
     });
+}
+
+/// `status` asks for that run, and for no other.
+async fn assert_a_later_run_lists_each_row_once(cluster: &Cluster<'_>) {
+    let is_asked_for = async || {
+        let nodes = cluster.settled().await.nodes;
+        let mut warnings = nodes.iter().flat_map(|it| &it.warnings);
+        warnings.any(|it| it.text.contains("`ledgerline recover`"))
+    };
+    assert!(is_asked_for().await, "nothing tells of the lost history");
+    assert_lists_each_row_once(&recover(cluster, false).await);
+    assert!(!is_asked_for().await);
+    assert_serves(cluster, &DATA).await;
+    let again = cluster.admin().go_back(|_| true).await;
+    assert_eq!(again, Err(RecoverError::NothingLost));
+}
+
+#[test]
+fn a_commit_that_was_only_prepared_is_kept_though_no_map_changed() {
+    for is_served in [true, false] {
+        tell_catching(&["overlook-a-lost-ticket"], async |cluster| {
+            go_on_without_a_commit(cluster, None, false).await;
+            cluster.settled().await;
+            if !is_served {
+                cluster.start(&DATA[1..]);
+            }
+            cluster.start(&DATA[..1]);
+            assert_a_later_run_lists_each_row_once(cluster).await;
+        });
+    }
+}
+
+#[test]
+fn so_is_one_whose_node_died_before_it_had_set_anything_aside() {
+    tell_catching(&["forget-a-missed-fork"], async |cluster| {
+        leave_a_commit_to_one_copy(cluster, None, true).await;
+        let (admin, address) = (cluster.admin(), cluster.machine(DATA[0]).address());
+        let crash = async {
+            let awaits_recover = |why: String| why.contains("`ledgerline recover`");
+            while (admin.report(&address).await)
+                .is_none_or(|it| it.starting.is_some_and(awaits_recover))
+            {
+                cluster.sim.sleep(RESOLVING / 20).await;
+            }
+            cluster.crash(&DATA[..1]);
+        };
+        join(recover(cluster, false), crash).await;
+        cluster.settled().await;
+        cluster.start(&DATA[..1]);
+        assert_a_later_run_lists_each_row_once(cluster).await;
+    });
+}
+
+#[test]
+fn a_copy_that_was_only_in_a_declined_runs_draft_is_listed_later() {
+    tell_catching(&["take-a-draft-for-a-file"], async |cluster| {
+        leave_a_commit_to_one_copy(cluster, None, true).await;
+        let admin = cluster.admin();
+        admin.go_back(|it| it.loss.is_none()).await.unwrap_err();
+        cluster.crash(&DATA[..1]);
+        cluster.settled().await;
+        recover(cluster, false).await;
+        cluster.start(&DATA[..1]);
+        cluster.settled().await;
+        cluster.start(&DATA[..1]);
+        assert_a_later_run_lists_each_row_once(cluster).await;
+    });
+}
+
+/// Shard 1's nodes show the fork. One of shard 0's keeps its disk, and is away for all of the recovery.
+async fn recover_without_a_node_of_the_lost_history(cluster: &Cluster<'_>, is_paused: bool) {
+    let [old, whole] = fill_two_shards(cluster).await;
+    cluster.sim.sleep(A_WHILE / 2).await;
+    count(cluster).await;
+    let copies = Copies::take(cluster, &[&ORACLES[..], &old[1..]].concat()).await;
+    cluster.machine(old[0]).drive().put_off_compaction();
+    commit_once_more(cluster).await;
+    match is_paused {
+        true => cluster.machine(old[0]).pause(),
+        false => cluster.crash(&old[..1]),
+    }
+    cluster.crash(&whole);
+    copies.put_back(cluster).await;
+    cluster.settled().await;
+    let _shard_1_still_waits = cluster.admin().vouch_for_all().await;
+    cluster.start(&whole);
+    cluster.settled().await;
+    let mut file = recover(cluster, false).await;
+    match is_paused {
+        true => cluster.machine(old[0]).resume(),
+        false => cluster.start(&old[..1]),
+    }
+    cluster.settled().await;
+    file.extend(recover(cluster, false).await);
+    assert_lists_each_row_once(&file);
+    assert_serves(cluster, &old).await;
+}
+
+#[test]
+fn a_node_that_returns_after_the_recovery_sets_its_copies_aside() {
+    tell_catching(&["forget-a-missed-fork"], async |cluster| {
+        recover_without_a_node_of_the_lost_history(cluster, false).await;
+    });
+}
+
+#[test]
+fn so_does_one_that_was_only_paused() {
+    tell(async |cluster| recover_without_a_node_of_the_lost_history(cluster, true).await);
+}
+
+/// Both histories have committed, and `data-1` can see no leader as `recover` lets it start.
+async fn recover_while_others_are_away(
+    cluster: &Cluster<'_>,
+    parent: Option<ShardId>,
+    restarts: bool,
+) {
+    leave_a_commit_to_one_copy(cluster, parent, true).await;
+    let later = "INSERT INTO t SELECT id, 5 FROM generate_series(21, 40) id";
+    cluster.connect().await.query(later).await.unwrap();
+    cluster.sim.sleep(RESOLVING).await;
+    cluster.machine(DATA[1]).pause();
+    if restarts {
+        cluster.start(&DATA[2..]);
+    }
+    let bring_back = async {
+        cluster.sim.sleep(A_WHILE).await;
+        cluster.machine(DATA[1]).resume();
+    };
+    let (admin, mut file) = (cluster.admin(), Vec::new());
+    let first = admin.recover(Later::Keep(&mut file), |it| it.evicted.is_empty());
+    if join(first, bring_back).await.0.is_err() {
+        cluster.settled().await;
+        file = recover(cluster, true).await;
+    }
+    assert_lists_each_row_once(&file);
+    assert_eq!(count(cluster).await, [40, 120]);
+}
+
+#[test]
+fn a_lost_historys_copy_gives_way_though_a_pause_leaves_its_shard_with_no_leader() {
+    tell_catching(&["look-only-for-a-leader"], async |cluster| {
+        recover_while_others_are_away(cluster, None, false).await;
+    });
+}
+
+#[test]
+fn so_it_does_if_the_third_holder_restarts_meanwhile() {
+    tell(async |cluster| recover_while_others_are_away(cluster, None, true).await);
+}
+
+#[test]
+fn so_it_does_if_it_has_split() {
+    tell(async |cluster| recover_while_others_are_away(cluster, Some(ShardId(0)), false).await);
 }

@@ -95,7 +95,8 @@ impl GroupId {
     pub const POSITIONS: Self = Self(5);
     /// Not a Raft group: the corner of the log where a node notes whose demoted members may have voted.
     pub const REINSTATEMENTS: Self = Self(6);
-    /// Not a Raft group: the corner of the store where a data node keeps a lost history's copies.
+    /// Not a Raft group: the corner of the store where a data node keeps a lost history's copies, and
+    /// that of the log where it notes that it has yet to set them aside.
     pub const SET_ASIDE: Self = Self(7);
     const FIRST_SHARD: u32 = 16;
 

@@ -118,6 +118,7 @@ pub enum Method {
     // From an operator to a data node.
     SetAside = 156,
     SetAsideDiscards = 157,
+    SetAsideListed = 158,
 
     // From an operator who finalizes an upgrade: to each node with a disk, and then to the map's leader.
     MarkFormat = 79,
@@ -192,6 +193,7 @@ impl Method {
                 | Self::Discards
                 | Self::SetAside
                 | Self::SetAsideDiscards
+                | Self::SetAsideListed
         )
     }
 

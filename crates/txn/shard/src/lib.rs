@@ -57,9 +57,11 @@ use std::time::Duration;
 
 pub use deadlock::serve_deadlock_detector;
 pub use mvcc::versions::{Version, Versions};
-pub use reliance::{primaries_met, reliance_of, resolved_in_logs};
+pub use reliance::{
+    primaries_met, reliance_of, resolved_in_logs, resolved_on_disk, tickets_in_doubt,
+};
 pub use resolved::{AskDiscards, AskToResolve, Bookmark, Discard, DiscardPage, Fate};
-pub use resolved::{AskSetAside, AskSetAsideDiscards, CopyName, SetAside};
+pub use resolved::{AskSetAside, AskSetAsideDiscards, CopyName, NoteListed, SetAside};
 pub use shards::{Shards, forced_recovery_commands};
 
 #[derive(Clone, Debug)]

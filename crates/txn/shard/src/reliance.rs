@@ -3,17 +3,18 @@
 //! The evidence is the shards' own logs and stores, so it is as durable as the commits that it speaks of.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use base::{GroupId, ShardId, Term, Timestamp, codec};
-use oracle::{Position, PrimaryId, Reliance};
+use oracle::{Position, PrimaryId, Reliance, Ticket};
 use protocol::Outcome;
 use serde::de::DeserializeOwned;
 use storage::{Disk, DiskError, Space};
 
 use crate::machine::{Command, Met};
-use crate::mvcc::prefixes::{LAST_COMMIT, MET, MET_EARLIER, ORACLE_POSITION};
+use crate::mvcc::part::PartId;
+use crate::mvcc::prefixes::{LAST_COMMIT, MET, MET_EARLIER, ORACLE_POSITION, PART, RESOLVED};
 
 /// One for each shard, since those of one disk may rest on different histories.
 pub fn reliance_of(disk: &Disk) -> Result<BTreeMap<GroupId, Reliance>, DiskError> {
@@ -46,6 +47,54 @@ fn reliance_of_shard(disk: &Disk, group: GroupId) -> Result<Reliance, DiskError>
         issued,
         primary: met.and_then(|it| it.relied_on(position)),
     })
+}
+
+/// The tickets of the parts that a shard has prepared since it last heard from the oracles, and has not
+/// finished. If the oracles never issued one of them, they may have lost its commit.
+pub fn tickets_in_doubt(disk: &Disk, group: GroupId) -> Result<BTreeSet<Ticket>, DiskError> {
+    let (mut tickets, mut finished) = (BTreeSet::new(), BTreeSet::new());
+    let (mut has_heard, mut unjoined_bytes) = (false, 0);
+    multiraft::visit_unsaved_entries(disk, group, |commands| {
+        for mut command in commands.iter().rev().copied() {
+            let mut head = codec::take(&mut command)?;
+            // The first piece of a very wide command begins as the whole does.
+            if matches!(head, Command::Piece) && unjoined_bytes > 0 {
+                unjoined_bytes -= command.len().min(unjoined_bytes);
+                if unjoined_bytes == 0 {
+                    head = codec::take(&mut command).unwrap_or(head);
+                }
+            }
+            match head {
+                Command::JoinPieces { bytes } => unjoined_bytes = bytes,
+                Command::Finish(id, _) => drop(finished.insert(id)),
+                Command::Prepare(id) if !finished.remove(&id) => {
+                    tickets.extend(codec::take::<Ticket>(&mut command));
+                }
+                Command::Heard(_) => {
+                    has_heard = true;
+                    return Ok(ControlFlow::Break(()));
+                }
+                _ => {}
+            }
+        }
+        Ok(ControlFlow::Continue(()))
+    })?;
+    let mut add_stored = |key: &[u8], mut part: &[u8]| {
+        if codec::decode::<PartId>(&key[1..]).is_ok_and(|it| !finished.contains(&it)) {
+            tickets.extend(codec::take::<Ticket>(&mut part));
+        }
+        ControlFlow::Continue(())
+    };
+    if !has_heard {
+        (disk.store).scan(
+            group,
+            Space::State,
+            &[PART],
+            Some(&[PART + 1]),
+            &mut add_stored,
+        )?;
+    }
+    Ok(tickets)
 }
 
 /// The primaries that a shard has met, with their terms, newest first.
@@ -94,6 +143,16 @@ pub fn resolved_in_logs(disk: &Disk) -> Result<BTreeMap<ShardId, Timestamp>, Dis
             _ => None,
         })?;
         resolved.extend(logged);
+    }
+    Ok(resolved)
+}
+
+/// The same, with what the stores have resolved.
+pub fn resolved_on_disk(disk: &Disk) -> Result<BTreeMap<ShardId, Timestamp>, DiskError> {
+    let mut resolved = resolved_in_logs(disk)?;
+    for shard in disk.log.groups().into_iter().filter_map(GroupId::shard) {
+        let stored = saved(disk, shard.into(), RESOLVED)?;
+        resolved.entry(shard).or_insert(stored);
     }
     Ok(resolved)
 }

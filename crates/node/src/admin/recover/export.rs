@@ -11,7 +11,7 @@ use placement::{NodeInfo, Report, Role, ShardReport, Survey};
 use protocol::Route;
 use rpc::{CallError, Links, Request};
 use shard::{AskDiscards, AskSetAside, AskSetAsideDiscards, Bookmark};
-use shard::{CopyName, Discard, DiscardPage};
+use shard::{CopyName, Discard, DiscardPage, NoteListed};
 use xxhash_rust::xxh3::xxh3_128;
 
 /// How long a node may take over one page of what is discarded. That doubles for one that is alive,
@@ -61,12 +61,18 @@ pub(super) async fn find_set_aside(
     let asked = (nodes.iter()).map(|it| links.to(&it.address).call(&AskSetAside, TIMEOUT));
     let mut copies = Vec::new();
     for (node, names) in nodes.iter().zip(join_all(asked).await) {
-        // A node that cannot start holds up no recovery. Its copies stay as they are.
+        // A node that cannot start holds up no recovery. Its copies stay on offer for the next.
         let is_starting = survey.of(node)?.starting.is_some();
         let names = names.ok().or(is_starting.then(Vec::new))?;
         copies.extend(names.into_iter().map(|it| (node.address.clone(), it)));
     }
     Some(copies)
+}
+
+/// For copies that are in a finished file. A node that misses this offers its copies again.
+pub(super) async fn note_listed(links: &Links, copies: &[(Address, CopyName)]) {
+    let tell = |(node, name): &(Address, _)| links.to(node).call(&NoteListed(*name), PAGE_TIMEOUT);
+    join_all(copies.iter().map(tell)).await;
 }
 
 /// One attempt to write down the changes that had not committed by a `cut`.

@@ -66,6 +66,9 @@ impl Fence {
         if !self.is_up() && is_of_version_7(survey) {
             next.note_lossless_since(self.incarnation.lossless_since());
         }
+        if is_of_version_7(survey) {
+            next.remember_fork();
+        }
         if next != self.incarnation || !self.is_up() {
             next.generation = self.next_generation(survey, true);
             self.enter(next);

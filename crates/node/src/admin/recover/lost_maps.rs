@@ -39,7 +39,11 @@ pub(super) async fn gather(links: &Links, survey: &Survey, map: &ClusterMap) -> 
     }
     let asked = nodes().map(|(it, _)| links.to(&it.address).call(&AskMap { above: 0 }, TIMEOUT));
     let (mut maps, mut in_step, mut is_awaited) = (Vec::new(), Vec::new(), false);
+    let mut dissenters = Vec::new();
     for ((node, report), answer) in nodes().zip(join_all(asked).await) {
+        if awaits_recovery(report) {
+            dissenters.push(node.id);
+        }
         let Ok(Some(theirs)) = answer else { continue };
         if map.includes(&theirs) {
             in_step.push(node.id);
@@ -52,6 +56,9 @@ pub(super) async fn gather(links: &Links, survey: &Survey, map: &ClusterMap) -> 
     }
     // With no leader, a holder from the lost history may have a longer log, in which the shard has split.
     let is_served = |shard: &&ShardInfo| {
+        // Seeing no leader proves nothing, if those that are in step or silent could have had one.
+        let may_be_in_step = shard.holders().filter(|it| !dissenters.contains(it));
+        let are_enough = 2 * may_be_in_step.count() > shard.holders().count();
         let are_all_in_step = shard.holders().all(|it| in_step.contains(&it));
         let mut holders = shard
             .holders()
@@ -59,7 +66,9 @@ pub(super) async fn gather(links: &Links, survey: &Survey, map: &ClusterMap) -> 
             .filter_map(|it| survey.of(map.node(it)));
         holders.any(|node| {
             (node.shards.iter()).any(|it| it.shard == shard.id && it.slots == Some(shard.slots))
-                && (are_all_in_step || node.serves(shard.id))
+                && (are_all_in_step
+                    || node.serves(shard.id)
+                    || are_enough && node.plays_its_part_in(shard.id))
         })
     };
     let served = map

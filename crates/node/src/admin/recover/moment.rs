@@ -6,12 +6,13 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use base::{GroupId, SlotRange, Timestamp};
+use base::{Address, GroupId, SlotRange, Timestamp};
 use multiraft::Position;
 use oracle::{Recorded, Ticket};
 use placement::{Gap, Incarnation, Report, ShardReport, Survey};
+use shard::CopyName;
 
-use super::export::{Archive, Export, find_set_aside};
+use super::export::{Archive, Export};
 use super::fence::Fence;
 use super::{RecoverError, RecoveryPlan, Scene};
 
@@ -77,7 +78,7 @@ impl Scene<'_> {
         &self,
         fence: &Fence,
         oracle: &oracle::Client,
-        later: &mut Later<'_>,
+        (later, set_aside): (&mut Later<'_>, &[(Address, CopyName)]),
         mut confirm: impl FnMut(RecoveryPlan) -> Result<(), RecoverError>,
     ) -> Result<Judgement, RecoverError> {
         let incarnation = fence.incarnation();
@@ -115,14 +116,11 @@ impl Scene<'_> {
             Err(_) if is_a_child_about_to_inherit(self.survey) => return Ok(Judgement::Pending),
             cut => cut?,
         };
-        let Some(set_aside) = find_set_aside(self.survey, &fence.links).await else {
-            return Ok(Judgement::Pending);
-        };
         let whole_through = whole_through(incarnation, &behind, &reports);
         (archive.begin(Some(cut), whole_through.unwrap_or(Timestamp(u64::MAX))))
             .map_err(unwritten)?;
         let export = Export::new(&fence.links, *archive, cut);
-        let Some(changes) = export.run(&set_aside, &shards).await.map_err(unwritten)? else {
+        let Some(changes) = export.run(set_aside, &shards).await.map_err(unwritten)? else {
             return Ok(Judgement::Pending);
         };
         ask(Loss::After(cut), changes)?;
@@ -143,16 +141,16 @@ impl Scene<'_> {
         &self,
         fence: &Fence,
         (Later::Keep(archive) | Later::Discard(archive)): &mut Later<'_>,
+        set_aside: &[(Address, CopyName)],
     ) -> Result<Option<usize>, RecoverError> {
-        let set_aside = match find_set_aside(self.survey, &fence.links).await {
-            Some(copies) if !copies.is_empty() => copies,
-            none => return Ok(none.map(|_| 0)),
-        };
+        if set_aside.is_empty() {
+            return Ok(Some(0));
+        }
         // With no fork, they have finished no commit that the oracles lack. But they may have prepared one.
         let cut = (fence.incarnation().fork()).unwrap_or(Timestamp(u64::MAX));
         archive.begin(None, Timestamp::ZERO).map_err(unwritten)?;
         let export = Export::new(&fence.links, *archive, cut);
-        let changes = export.run(&set_aside, &[]).await.map_err(unwritten)?;
+        let changes = export.run(set_aside, &[]).await.map_err(unwritten)?;
         if changes > Some(0) {
             archive.finish().map_err(unwritten)?;
         }

@@ -26,4 +26,4 @@ pub use export::{AskDiscards, Bookmark, Discard, DiscardPage, Fate};
 pub(crate) use outcomes::LostOutcome;
 pub(crate) use publish::{Spreading, publish};
 pub use request::AskToResolve;
-pub use set_aside::{AskSetAside, AskSetAsideDiscards, CopyName, SetAside};
+pub use set_aside::{AskSetAside, AskSetAsideDiscards, CopyName, NoteListed, SetAside};

@@ -7,6 +7,7 @@
 //! ```text
 //! LABEL, name               whether it is whole, and whether a recovery has listed it
 //! ITEM, name, space, key    the copy
+//! PARTED, name              when its history parted from the cluster's, if that is known
 //! ```
 //!
 //! Nothing ever deletes a copy that is whole. The model is in `testing/model/src/set_aside.rs`.
@@ -28,6 +29,7 @@ use crate::machine::Replicated;
 const CORNER: GroupId = GroupId::SET_ASIDE;
 const LABEL: u8 = 0;
 const ITEM: u8 = 1;
+const PARTED: u8 = 2;
 const PAGE_BYTES: usize = 1 << 20;
 /// A copy that would leave less of the disk free is not made.
 const LEAST_FREE_BYTES: u64 = 64 << 20;
@@ -37,15 +39,17 @@ const PAUSE: Duration = Duration::from_millis(10);
 /// Names a copy that is set aside.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyName {
-    /// The last version of the lost history's map that the node saved.
-    pub map_version: u64,
+    /// Tells one lost history from another. It is a ticket that only this one issued, or else a mix of the
+    /// node's last version of the map and the moment at which the histories parted.
+    pub history: u64,
     pub group: GroupId,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Label {
     Unlisted,
-    /// Its last page was given behind this fence. That run of `recover` may yet be interrupted.
+    /// It was written to a file behind this fence. If that run of `recover` is interrupted, the next
+    /// writes a whole file again.
     ListedIn(Generation),
     /// The recovery that listed it has ended, so its changes are in a file.
     Listed,
@@ -81,6 +85,18 @@ impl Request for AskSetAsideDiscards {
     type Reply = Option<DiscardPage>;
 }
 
+/// Tells a data node that the changes of such a copy are in a durable file.
+#[derive(Serialize, Deserialize)]
+pub struct NoteListed(pub CopyName);
+
+impl Message for NoteListed {
+    const METHOD: Method = Method::SetAsideListed;
+}
+
+impl Request for NoteListed {
+    type Reply = ();
+}
+
 /// The copies that one data node has set aside.
 pub struct SetAside {
     host: Host,
@@ -89,24 +105,22 @@ pub struct SetAside {
 }
 
 impl SetAside {
-    /// For a node that starts in this `generation`, as each does when a recovery ends.
-    pub fn open(
-        host: &Host,
-        disk: &Disk,
-        settings: &Settings,
-        generation: Generation,
-    ) -> Result<Self, DiskError> {
-        let this = Self {
+    pub fn new(host: &Host, disk: &Disk, settings: &Settings) -> Self {
+        Self {
             host: host.clone(),
             disk: disk.clone(),
             settings: settings.clone(),
-        };
-        for (name, label) in this.labels()? {
+        }
+    }
+
+    /// For a node that starts in this `generation`, as each does when a recovery ends.
+    pub fn start_in(&self, generation: Generation) -> Result<(), DiskError> {
+        for (name, label) in self.labels()? {
             if matches!(label, Label::ListedIn(it) if it < generation) && !generation.is_fenced() {
-                this.label(name, Label::Listed)?;
+                self.label(name, Label::Listed)?;
             }
         }
-        Ok(this)
+        Ok(())
     }
 
     pub fn unlisted(&self) -> Result<Vec<CopyName>, DiskError> {
@@ -115,16 +129,9 @@ impl SetAside {
         Ok(unlisted.map(|(name, _)| name).collect())
     }
 
-    /// The copies that a crash or a full disk cut short. The recovery may have ended since, and then
-    /// nothing else shows that the node's replicas are of a lost history.
-    pub fn unfinished(&self) -> Result<Vec<CopyName>, DiskError> {
-        let begun = self.labels()?.into_iter().filter(|it| it.1 == Label::Begun);
-        Ok(begun.map(|(name, _)| name).collect())
-    }
-
-    /// For a node that has since set aside all that it must.
+    /// Drops the copies that a crash or a full disk cut short. Their replicas have not been erased.
     pub async fn drop_unfinished(&self) -> Result<(), DiskError> {
-        for name in self.unfinished()? {
+        for (name, _) in self.labels()?.into_iter().filter(|it| it.1 == Label::Begun) {
             self.clear(name, &Space::ALL).await?;
             let mut batch = Batch::default();
             batch.delete(CORNER, Space::State, &[&codec::encode(&(LABEL, name))]);
@@ -135,7 +142,7 @@ impl SetAside {
     }
 
     /// Makes a durable copy of the replica of `name.group`, which must not be open, unless that is done.
-    pub async fn keep(&self, name: CopyName) -> Result<(), DiskError> {
+    pub async fn keep(&self, name: CopyName, parted: Option<Timestamp>) -> Result<(), DiskError> {
         if !(self.labels()?.iter()).any(|it| it.0 == name && it.1 != Label::Begun) {
             self.label(name, Label::Begun)?;
             self.disk.store.flush().await?;
@@ -145,6 +152,9 @@ impl SetAside {
                 return Err(error);
             }
             self.apply_log(name).await?;
+            let (key, mut batch) = (codec::encode(&(PARTED, name)), Batch::default());
+            batch.put(CORNER, Space::State, &[&key], &[&codec::encode(&parted)]);
+            self.disk.store.write(&batch)?;
             self.label(name, Label::Unlisted)?;
             tracing::warn!(of = name.group.name(), "set aside a lost history's copy");
         }
@@ -162,6 +172,8 @@ impl SetAside {
         }
         let (view, mut state) = (self.view(name), Replicated::new(name.group));
         state.load(&view)?;
+        // The recovery that knew this moment may have ended without the copy.
+        let cut = self.parted(name)?.map_or(cut, |it| it.min(cut));
         // Rows that it has given to a child count too, since the child's disks may have gone back.
         let scope = Scope::later_than(cut, SlotRange::ALL);
         let walk = Walk::of(Box::new(view), name.group, scope, &self.settings)?;
@@ -172,11 +184,28 @@ impl SetAside {
                 page.await?.into()
             }
         };
-        if page.next.is_none() {
+        if page.next.is_none() && base::planted!("take-a-draft-for-a-file") {
+            self.note_listed(name, generation).await?;
+        }
+        Ok(Some(page.without_change_log()))
+    }
+
+    /// For a node that is in this `generation`.
+    pub async fn note_listed(
+        &self,
+        name: CopyName,
+        generation: Generation,
+    ) -> Result<(), DiskError> {
+        if generation.is_fenced() && self.unlisted()?.contains(&name) {
             self.label(name, Label::ListedIn(generation))?;
             self.disk.store.flush().await?;
         }
-        Ok(Some(page.without_change_log()))
+        Ok(())
+    }
+
+    fn parted(&self, name: CopyName) -> Result<Option<Timestamp>, DiskError> {
+        let saved = (self.disk.store).get(CORNER, Space::State, &codec::encode(&(PARTED, name)))?;
+        Ok(saved.map_or(Ok(None), |it| codec::decode(&it))?)
     }
 
     async fn copy_store(&self, name: CopyName) -> Result<(), DiskError> {

@@ -54,6 +54,19 @@ These stand, after trying again:
 - **`json` and no key**, and **a row that only a keyless copy has**, as above.
 - **A new key beside a shifted old one, or the reverse.** Two sets of updates, each with nulls for the other key, would suit copies with either. But Debezium would take those nulls for keys.
 
+## Why the last four cases have no right stream
+
+A subscriber tells its source nothing of its tables. So it is enough to show two copies that are both promised to be right, and that no one stream suits.
+
+| case | one copy | the other | so |
+|---|---|---|---|
+| `USING amount * 100` is run afterwards | has 1, and will run it | has 1, and never will | they are the same when the stream arrives, and must be left with 1 and with 100 |
+| a keyless row that only the copy has | is plain, and its 2 must become 3 | is converted, and its own 2 must stay | any change that finds the one row finds the other |
+| `json` and no key | is plain, and must lose its old rows | is converted, and has rows from elsewhere | PostgreSQL 15 fails an update or a delete that would match such a row. Only `TRUNCATE` removes it, and that removes the others too |
+| two migrations ahead | is plain, and calls the column `amount` | calls it `cents` | a change that names `amount` stops the second, and one that does not leaves the first wrong. Its source has yet to hear of `cents` |
+
+Each would be mended by sending nothing, as PostgreSQL does. That takes back the promise of 0.4.0, and leaves every plain copy wrong in silence.
+
 ## Several steps
 
 [A later step could stop a subscriber](bugs/ix-rewrite-and-a-later-step.md). To log all steps as one, something must remember what a plain copy has for each row.

@@ -10,6 +10,6 @@ Status: mended
 
 **Fix.** No update is left out if it changes a unique value, or if rows are known by all their values. Every new rule has the rewrites logged again. Where the account must stand, a row whose spare is refused is deleted and inserted.
 
-**Cost.** A copy that already has the rule stops at such an update, as it did before that fix.
+**Cost.** None, since such an update is now [mended](ix-rewrite-and-a-later-step.md) for a copy that already has the rule.
 
 **Test.** `a_later_rule_keeps_no_unique_value_from_being_freed` in `tests/known-bugs/cases/feed_migrations.py`.

@@ -1,6 +1,6 @@
 # A rewrite and a later step of its transaction stop a subscriber
 
-Status: mended, but for three ways that need a write between the steps
+Status: mended, unless the writes between the steps do more than a backfill
 
 **Found by** a tester of [the fix before](ix-rewrite-under-an-old-name.md), which had caused the first way, and by a tester of the operator's tools.
 
@@ -12,14 +12,33 @@ Most of that worked in 0.4.0. If it dropped the columns that told rows apart, or
 **Fix.** [All of a transaction's rewrites are logged as one](../rewrites-in-feeds.md#several-steps), anew after each step that could matter. They suit a copy with the first key or the last.
 If a write has gone by rewritten keys, the account before it must stand. The decoder then converts its rows by the later steps' expressions, and leaves out an update that the last rules would refuse, unless another needs it.
 
-**Still open.** Each stops the subscriber, and changes nothing there.
+0.4.0 served here because a net change has only the rows that the commit leaves, and those meet every rule and type. Two things now borrow that:
 
-- [An update that frees a unique value](ix-later-rule-kept-a-value-taken.md), that moves a row, or by whose row a later one is found, must be sent. A copy that already has a later rule may refuse it.
-- The decoder has no session, so it cannot convert by a user's function, or by one that is not immutable.
-- A write's row has the new values. If the column then becomes unique, a plain copy may still have that value in another row. To send the conversion first would stop a converted copy, whenever the write is what removed the duplicates.
-  Nor is an account that must stand ordered for a later index. The search leaves such indexes off its plain copies.
+- An update that another needs, but that the last rules or types refuse, takes its values from the row that the commit leaves (`changefeed/src/overtaken.rs`). If that row is gone, it is deleted at once.
+- For a unique index that follows a backfill, the rewrites are logged again in an order that suits it, and given ahead of the backfill (`rewrite/early.rs`).
+
+To go back to the net change was rejected: it drops the writes' own events, and it deletes and inserts rows, which wipes a copy's own columns.
+To leave refused columns out of a row was rejected too, since Debezium would pass that on as a change of schema.
+
+318 random migrations of one rewrite, some writes and some rules, each under a real subscriber that had run all, some or none of the `USING`, the backfills and the rules:
+
+| the copy | PostgreSQL 15 | 0.4.0 | before these two | now |
+|---|---|---|---|---|
+| is right | 188 | 252 | 266 | 287 |
+| stops | 41 | 41 | 37 | 21 |
+| is wrong | 89 | 25 | 15 | 10 |
+
+Each of those copies that is right against PostgreSQL is now right. The 10 that are wrong have no key, and filled or generated a column themselves, so that no change finds their rows. They are wrong against PostgreSQL too, and none was right against 0.4.0.
+Of the 21 that stop, 19 were right against 0.4.0. Most stop at a write's own row, which breaks a rule until a second write. PostgreSQL's copy stops there too, and no stream that has each write avoids it.
+
+**Still open.** Each stops a subscriber that already has the rule, and changes nothing there.
+
+- A plain copy with a new unique index, if a write before the index deletes or inserts rows, or changes a unique value. The early account is made from the rows after the writes, so it cannot precede those.
+  Nor is there one for a table with no key or a new one, or with rewritten keys under `FULL` or a row filter. The search leaves such indexes off its plain copies.
+- A table that is sent as `FULL`, if the writes also change a key or another unique value, or both insert and delete. A mended row would make a copy with no key miss the later writes, in silence.
 
 **Cost.** A rewrite of a published table stores a further row for each that it changes, and reads the new table once more. Each later step that matters logs the changed rows again.
+A feed makes one read for each row that it mends. An early account is one more copy of the changed rows in the log and the feed, and one more reading of the log.
 In a debug build on a busy machine, 100,000 narrow rows take 1.6 s, against 0.54 s unpublished. The published cost before this fix was not measured.
 
-**Test.** `tests/known-bugs/cases/feed_migrations.py`, of which three cases are expected to fail, and `feed_migration_search.py`.
+**Test.** `tests/known-bugs/cases/feed_migrations.py`, of which two cases are expected to fail, and `feed_migration_search.py`.

@@ -75,7 +75,7 @@ class Migration:
         if has_own:
             copy(f"ALTER TABLE {name} ADD own int", f"UPDATE {name} SET own = origin")
         skipped = ["DELETE", "UPDATE"] + ["KEY", "pkey"] * (self.keeps_a_key and not self.is_written and self.pick([True, False]))
-        # A known issue: a plain copy can stop at a unique index that its source has added after a write.
+        # A known issue: a plain copy can stop at a unique index that its source has added after some writes.
         skipped += ["UNIQUE"] * (not self.has_using and self.is_written)
         copy(spelled([it for it in steps if not any(word in it for word in skipped)], name, self.has_using))
         source(spelled(steps, name))

@@ -190,11 +190,42 @@ def a_copy_that_left_out_the_using_may_add_its_rules_afterwards(db):
     migrate(db, *BACKFILLS, *PURGES, *keyless, has_using=False, skips="^UPDATE|^DELETE|SET NOT|CHECK|UNIQUE|KEY")
 
 
+NOTE, UNIQUE, PURGE = "UPDATE T SET note = '' WHERE amount % 2 = 1", "ALTER TABLE T ADD UNIQUE (code)", "DELETE FROM T WHERE amount = 4"
+SLUG = ["ALTER TABLE T ADD slug text", "UPDATE T SET slug = id", "ALTER TABLE T ADD UNIQUE (slug)"]
+SECOND = "ALTER TABLE T ADD UNIQUE (amount)"
+AROUND_AN_INDEX = [
+    [NOTE, UNIQUE],
+    [NOTE, SMALL, UNIQUE, SECOND],
+    [*SLUG, UNIQUE],
+    [NOTE, UNIQUE, PURGE, "ALTER TABLE T ALTER amount TYPE numeric"],
+]
+INDEXED = [
+    [*first, *rest] for first in [[KEYED, NEXT_CODE], [KEYED, REVERSE], [KEYED, NEXT_ID], [WHOLE, REVERSE]] for rest in AROUND_AN_INDEX
+] + [[KEYED, NEXT_CODE, PURGE, NOTE, UNIQUE]]
+
+
 @case("hang", control=False)
 def a_copy_that_left_out_the_using_follows_a_write_before_a_new_unique_index(db):
-    """Open: the write has a new value, which another row of the copy still has as its old one."""
-    steps = [NEXT_CODE, "UPDATE T SET note = '' WHERE id = 1", "ALTER TABLE T ADD UNIQUE (code)"]
-    migrate(db, [KEYED, *steps], has_using=False, skips="^UPDATE")
+    """The write has a new value, which another row of the copy still has as its old one."""
+    migrate(db, *INDEXED, has_using=False, skips="^UPDATE|^DELETE")
+
+
+@case("hang", control=False)
+def a_copy_that_left_out_the_using_follows_a_purge_before_a_new_unique_index(db):
+    """Open: the write has a new value, which the copy still has in a row that is yet to be deleted."""
+    migrate(db, [KEYED, NEXT_CODE, NOTE, PURGE, UNIQUE], has_using=False, skips="^UPDATE|^DELETE")
+
+
+@case("hang")
+def a_copy_of_whole_rows_may_require_what_a_write_filled_beside_a_new_key(db):
+    """Open: nothing says which of the commit's rows a rewritten one has become."""
+    migrate(db, [WHOLE, CENTS, FILL[0], "UPDATE T SET id = 90 WHERE id = 2", FILL[1]], skips="= 90")
+
+
+@case("hang")
+def a_copy_that_ran_the_using_follows_a_write_before_a_new_unique_index(db):
+    """What the other kind of copy needs must do this one no harm."""
+    migrate(db, *INDEXED, skips="^UPDATE|^DELETE")
 
 
 @case("hang")

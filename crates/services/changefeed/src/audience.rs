@@ -67,6 +67,13 @@ impl Audience {
         })
     }
 
+    /// The columns that the key, a unique index or a row filter reads.
+    pub fn constraining_columns(&self) -> BTreeSet<usize> {
+        (self.0.iter())
+            .flat_map(|(_, it)| it.constraining_positions().chain(it.stored.key.clone()))
+            .collect()
+    }
+
     /// The publications that have updates, and yet do not convert every copy in a rewrite that has
     /// `changed` these columns.
     pub fn left_out(&self, telling: Telling, changed: &[usize], drawn: &[usize]) -> Vec<&str> {

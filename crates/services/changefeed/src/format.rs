@@ -66,6 +66,19 @@ pub enum Record {
     Unlogged {
         table: Oid,
     },
+    Early(Early),
+}
+
+/// Says that the account of `series` repeats that of `original`, in an order that suits a new unique index.
+/// It is given ahead of the last writes to its table, or not at all.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Early {
+    pub series: TableId,
+    pub original: TableId,
+    /// Whether it must precede the original too, since that precedes the writes.
+    pub precedes_original: bool,
+    /// It can precede only the updates that leave these columns alone, or fill their nulls.
+    pub ordered_by: Vec<usize>,
 }
 
 /// How a rewrite converts the rows of its table's earlier rewrites.
@@ -141,6 +154,7 @@ impl Record {
             | Self::Complete
             | Self::Rewrites { .. }
             | Self::Unlogged { .. }
+            | Self::Early(_)
             | Self::Retyping(_) => None,
         }
     }
@@ -276,7 +290,16 @@ mod tests {
     #[test]
     fn records_of_rewrites_keep_their_bytes() {
         let table = Oid(7);
-        let pinned: [(Record, &[u8]); 3] = [
+        let pinned: [(Record, &[u8]); 4] = [
+            (
+                Record::Early(Early {
+                    series: TableId(8),
+                    original: TableId(9),
+                    precedes_original: true,
+                    ordered_by: vec![2],
+                }),
+                b"\x0a\x08\x09\x01\x01\x02",
+            ),
             (
                 Record::Replacement {
                     table,

@@ -1,7 +1,7 @@
 //! One commit's change log, as it is known once it has been read through.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use base::{HashMap, Key, TableId};
 use bytes::Bytes;
@@ -9,8 +9,8 @@ use catalog::Oid;
 use changes::Change;
 use types::SqlError;
 
-use crate::format::{Record, RecordReader, Retyping, damaged};
-use crate::overtaken::LaterWrites;
+use crate::format::{Early, Record, RecordReader, Retyping, damaged};
+use crate::series::Series;
 
 #[derive(Default)]
 pub struct Log {
@@ -25,20 +25,12 @@ pub struct Log {
     /// The rows that it names only by their keys.
     pub named: HashMap<Key, NamedRow>,
     pub series: BTreeMap<TableId, Series>,
-    /// Those that have yet to be replayed.
-    pub retypings: VecDeque<Retyping>,
+    /// Each series that is to be given early, after the number of the record that it precedes.
+    pub early: BTreeSet<(u64, TableId)>,
+    pub retypings: Vec<Retyping>,
     tables: BTreeSet<Oid>,
     reader: RecordReader,
     room_bytes: usize,
-}
-
-/// A [series of rewrites](Record::Rewrites).
-pub struct Series {
-    table: Oid,
-    /// How many accounts of it have yet to be replayed.
-    pub accounts: usize,
-    /// Those after the last.
-    pub writes: LaterWrites,
 }
 
 #[derive(Default)]
@@ -75,13 +67,16 @@ impl Log {
                 Record::Stored { key, .. } | Record::Addition { key, .. } => {
                     self.named.entry(key.clone()).or_default().uses += 1;
                 }
-                Record::Rewrites { table, series, .. } => self.add_account(*table, *series),
-                Record::Retyping(it) => self.retypings.push_back(it.clone()),
+                Record::Rewrites { table, series, .. } => (self.series.entry(*series))
+                    .or_insert_with(|| Series::new(*table, self.records))
+                    .add_account(self.records),
+                Record::Early(early) => self.add_early(early)?,
+                Record::Retyping(it) => self.retypings.push(it.clone()),
                 _ => {}
             }
             for series in self.series.values_mut() {
                 if record.changed_tables().contains(&series.table) {
-                    series.writes.add(&record)?;
+                    series.add_write(self.records, &record)?;
                 }
             }
             if let Some(kept) = &mut self.kept {
@@ -91,13 +86,36 @@ impl Log {
         Ok(())
     }
 
-    fn add_account(&mut self, table: Oid, name: TableId) {
-        let series = Series {
-            table,
-            accounts: self.series.get(&name).map_or(0, |it| it.accounts) + 1,
-            writes: LaterWrites::default(),
-        };
-        self.series.insert(name, series);
+    fn add_early(&mut self, early: &Early) -> Result<(), SqlError> {
+        let unknown = || damaged("it repeats rewrites that it lacks");
+        self.series
+            .get_mut(&early.series)
+            .ok_or_else(unknown)?
+            .is_early = true;
+        if let Some(place) = self
+            .series
+            .get(&early.original)
+            .ok_or_else(unknown)?
+            .place_for(early)
+        {
+            // An account for an earlier index is not ordered for this one.
+            let table = self.series[&early.series].table;
+            self.early
+                .retain(|it| it.0 != place || self.series[&it.1].table != table);
+            self.early.insert((place, early.series));
+        }
+        Ok(())
+    }
+
+    /// What is needed to read it again for one early series alone.
+    pub fn only(&self, name: TableId) -> Self {
+        let mut series = self.series[&name].clone();
+        series.is_early = false;
+        Self {
+            series: BTreeMap::from([(name, series)]),
+            retypings: self.retypings.clone(),
+            ..Self::default()
+        }
     }
 
     pub fn check_whole(&self) -> Result<(), SqlError> {

@@ -18,26 +18,15 @@ use std::rc::Rc;
 use base::Timestamp;
 use catalog::{ReplicaIdentity, Rule, Table};
 use coordinator::TxnError;
-use types::{Expr, SqlError, Value, row, wire};
+use types::{Expr, Value, wire};
 
-use crate::Record;
 use crate::published::Subscription;
 use crate::relation::Relation;
 use crate::retyped::Retyped;
+use crate::series::LaterWrites;
 
 type Row = Vec<Value>;
 type Columns = BTreeSet<usize>;
-
-/// What a transaction's writes did to a table after some rewrites of it were last logged.
-#[derive(Clone, Default)]
-pub struct LaterWrites {
-    /// The columns in which any update made a difference.
-    updated: Columns,
-    has_inserts: bool,
-    has_deletes: bool,
-    /// Whether the log lacks the rows of any.
-    has_others: bool,
-}
 
 /// Judges a rewrite's rows by the definition that their commit leaves.
 pub struct LastRules {
@@ -68,30 +57,6 @@ pub enum Fate {
     AsLogged,
     Mended(Row),
     Deleted,
-}
-
-impl LaterWrites {
-    /// For a record that [changes](Record::changed_tables) the table.
-    pub fn add(&mut self, record: &Record) -> Result<(), SqlError> {
-        match record {
-            Record::Row {
-                old: Some(old),
-                new: Some(new),
-                ..
-            } => {
-                let (old, new) = (row::decode(old)?, row::decode(new)?);
-                let is_kept = |at: &usize| {
-                    (old.get(*at).zip(new.get(*at))).is_some_and(|(old, new)| old.is_identical(new))
-                };
-                let all = 0..old.len().max(new.len());
-                self.updated.extend(all.filter(|at| !is_kept(at)));
-            }
-            Record::Row { old: None, .. } => self.has_inserts = true,
-            Record::Row { new: None, .. } => self.has_deletes = true,
-            _ => self.has_others = true,
-        }
-        Ok(())
-    }
 }
 
 impl LastRules {

@@ -22,6 +22,11 @@ type Row = Vec<Value>;
 pub struct Replay<'r, 'a> {
     commit: Timestamp,
     log: Log,
+    /// How many of its records have been passed, and how many of those were retypings.
+    records: u64,
+    retypings: usize,
+    /// False if it is read again for an [early](crate::Early) account.
+    gives_writes: bool,
     subscription: &'r Subscription<'a>,
     /// As of the last record that needed it.
     published: &'r mut Published,
@@ -45,6 +50,9 @@ impl<'r, 'a> Replay<'r, 'a> {
         Self {
             commit,
             log,
+            records: 0,
+            retypings: 0,
+            gives_writes: true,
             subscription,
             published,
             redefined: None,
@@ -58,7 +66,7 @@ impl<'r, 'a> Replay<'r, 'a> {
     pub async fn give(mut self, source: &Source<'_>) -> Result<(), TxnError> {
         if let Some(records) = self.log.kept.take() {
             for record in records {
-                self.give_record(record).await?;
+                self.pass(record, source).await?;
             }
             return Ok(());
         }
@@ -68,9 +76,37 @@ impl<'r, 'a> Replay<'r, 'a> {
                 reader.push(&piece_in(&change)?);
             }
             while let Some(record) = reader.pop()? {
-                self.give_record(record).await?;
+                self.pass(record, source).await?;
             }
         }
+        Ok(())
+    }
+
+    async fn pass(&mut self, record: Record, source: &Source<'_>) -> Result<(), TxnError> {
+        self.records += 1;
+        while let Some(&(place, series)) = self.log.early.first()
+            && place == self.records
+        {
+            self.log.early.pop_first();
+            Box::pin(self.give_early(series, source)).await?;
+        }
+        if self.gives_writes || record.changed_tables().is_empty() {
+            self.give_record(record).await?;
+        }
+        Ok(())
+    }
+
+    async fn give_early(&mut self, series: TableId, source: &Source<'_>) -> Result<(), TxnError> {
+        let mut published = self
+            .subscription
+            .published_at(Timestamp(self.commit.0 - 1))
+            .await?;
+        let log = (self.commit, self.log.only(series));
+        let mut replay = Replay::new(log, self.subscription, &mut published, self.output);
+        replay.gives_writes = false;
+        replay.give(source).await?;
+        let relation = self.relation(self.log.series[&series].table).await?;
+        relation.inspect(|it| it.announce_again());
         Ok(())
     }
 
@@ -124,8 +160,8 @@ impl<'r, 'a> Replay<'r, 'a> {
             } => {
                 Box::pin(self.turn_to_rewrites(table, series, has_new_key)).await?;
             }
-            Record::Retyping(_) => drop(self.log.retypings.pop_front()),
-            Record::Complete | Record::Unlogged { .. } => {}
+            Record::Retyping(_) => self.retypings += 1,
+            Record::Complete | Record::Unlogged { .. } | Record::Early(_) => {}
         }
         self.output.flush_if_full().await;
         Ok(())
@@ -160,7 +196,9 @@ impl<'r, 'a> Replay<'r, 'a> {
         has_new_key: bool,
     ) -> Result<(), TxnError> {
         self.rewritten = None;
-        let series = (self.log.series.get_mut(&series)).expect("the log has been read through");
+        let Some(series) = self.log.series.get_mut(&series).filter(|it| !it.is_early) else {
+            return Ok(());
+        };
         series.accounts -= 1;
         if series.accounts > 0 {
             return Ok(());
@@ -173,7 +211,9 @@ impl<'r, 'a> Replay<'r, 'a> {
             Some(last) => last,
             none => none.insert(Box::pin(self.subscription.published_at(self.commit)).await?),
         };
-        let later = self.log.retypings.iter().filter(|it| it.table == table);
+        let later = self.log.retypings[self.retypings..]
+            .iter()
+            .filter(|it| it.table == table);
         self.rewritten = (last.relation(table)?).map(|last| {
             Rewritten::new(
                 [&relation, &last],

@@ -13,10 +13,11 @@ use types::{SqlError, Value};
 
 use crate::audience::Replacing;
 use crate::output::Output;
-use crate::overtaken::{Fate, LastRows, LastRules, LaterWrites};
+use crate::overtaken::{Fate, LastRows, LastRules};
 use crate::published::Subscription;
 use crate::relation::{Edit, Relation};
 use crate::retyped::Retyped;
+use crate::series::LaterWrites;
 use crate::{OldRows, Part, Retyping, TruncateOptions};
 
 type Row = Vec<Value>;

@@ -45,6 +45,8 @@ pub struct Told {
     pub distinguishes: bool,
     /// Whether the log has a write to the table after them.
     pub is_followed: bool,
+    /// The indexes that it suits, or that an early account has been logged for since.
+    pub indexes: BTreeSet<Oid>,
 }
 
 /// Whom others had made the database's consumers, when a transaction first logged a rewrite.
@@ -91,8 +93,12 @@ impl Rewrites {
     /// Whether feeds may pass over what the log says of them, for a later account.
     pub fn may_be_retold(&self, table: &Rc<Table>, catalog: &Catalog) -> bool {
         let is_relied_on = |it: &Told| it.distinguishes && it.is_followed;
+        !self.told.as_ref().is_some_and(is_relied_on) && self.still_describe(table, catalog)
+    }
+
+    /// Whether the table's rows are still where they put them, and are published as they were.
+    pub fn still_describe(&self, table: &Rc<Table>, catalog: &Catalog) -> bool {
         self.storage == table.id
-            && !self.told.as_ref().is_some_and(is_relied_on)
             && catalog.logs_changes_to(table)
             && self.publishing == Self::publishing_of(table, catalog)
     }

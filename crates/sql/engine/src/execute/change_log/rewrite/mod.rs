@@ -16,6 +16,7 @@
 //! Either copy may have run the whole of the transaction's migration. So after a further rewrite, or a new
 //! key or rule, all of them are logged again as one, and feeds give only the last account.
 
+mod early;
 mod matching;
 mod overlap;
 mod plain;
@@ -98,11 +99,17 @@ impl Executor {
         txn: &mut Transaction,
     ) -> Result<(), Failure> {
         for table in changed.iter().filter_map(|it| catalog.table(*it)) {
-            let is_due = |it: &&Rewrites| !it.suit(table) && it.may_be_retold(table, catalog);
-            let due = (session_state.draft.borrow().rewrites_of(table.oid))
-                .filter(is_due)
-                .cloned();
-            if let Some(rewrites) = due {
+            let rewrites = session_state.draft.borrow().rewrites_of(table.oid).cloned();
+            let Some(rewrites) =
+                rewrites.filter(|it| !it.suit(table) && it.still_describe(table, catalog))
+            else {
+                continue;
+            };
+            let (is_due, index) = (
+                rewrites.may_be_retold(table, catalog),
+                early::new_index(table, &rewrites),
+            );
+            if is_due || index.is_some() {
                 session_state
                     .draft
                     .borrow_mut()
@@ -112,7 +119,12 @@ impl Executor {
                 let run = Run::for_upkeep(PlanContext::new(catalog), txn);
                 txn.end_peek();
                 let cx = Context::new(self, session_state, &run, txn);
-                cx.log_rewrites(table, rewrites).await?;
+                if let Some(index) = index {
+                    cx.log_early_account(table, &rewrites, index).await?;
+                }
+                if is_due {
+                    cx.log_rewrites(table, rewrites).await?;
+                }
             }
         }
         Ok(())
@@ -131,6 +143,7 @@ impl Context<'_> {
             table: table.clone(),
             distinguishes,
             is_followed: false,
+            indexes: table.all_indexes().map(|it| it.oid).collect(),
         });
         (self.session_state.draft.borrow_mut()).note_rewrites(table.oid, rewrites);
         Ok(())

@@ -96,6 +96,7 @@ GAPS = [
     [DROP, f"{REWRITE}; {INSERT}", PUBLISH],
     [DROP, f"{REWRITE}; DELETE FROM orders", PUBLISH],
     [DROP, f"{INSERT}; {PUBLISH}"],
+    [f"{DROP}; DELETE FROM orders WHERE id IN (1, 99); {PUBLISH}"],
     [DROP, f"{INSERT}; DROP TABLE orders", "CREATE PUBLICATION books"],
     [DROP, "CREATE TABLE third AS SELECT 1; CREATE PUBLICATION books FOR ALL TABLES"],
     [DROP, "INSERT INTO other VALUES (1)", PUBLISH],
@@ -128,6 +129,29 @@ def a_feed_goes_on_if_nothing_is_committed_while_its_publication_is_absent(db):
     run(f"INSERT INTO other VALUES (1); DELETE FROM other; {OUTBOX}")
     kinds = [kind for kind, _, _ in feed(run)]
     expect(kinds == ["I", "D"], f"the feed has {kinds}")
+
+
+NO_WRITES = [
+    "DELETE FROM orders WHERE id = 99",
+    "DELETE FROM other WHERE id = 99",
+    "DELETE FROM other",
+    "UPDATE other SET note = '' WHERE id = 99",
+    "UPDATE other SET note = '' WHERE note IS NULL",
+    "UPDATE other SET id = 5 WHERE id = 99",
+    "INSERT INTO orders VALUES (1) ON CONFLICT DO NOTHING",
+    "INSERT INTO orders VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 1 WHERE false",
+    "MERGE INTO orders USING other ON true WHEN MATCHED THEN DELETE",
+]
+
+
+@case("hang")
+def a_feed_goes_on_past_a_statement_that_changes_no_row_while_its_publication_is_absent(db):
+    """Its transaction replaces the publication, or only changes some definition."""
+    run = followed(db)
+    run("ALTER TABLE other ADD note text")
+    for statement in NO_WRITES:
+        run(f"{DROP}; {statement}; {PUBLISH}", DROP, f"{statement}; CREATE VIEW v AS SELECT 1", PUBLISH)
+        expect(not run.error("DROP VIEW v", take()), f"the feed ended at: {statement}")
 
 
 def delete_across(db, publish, change):

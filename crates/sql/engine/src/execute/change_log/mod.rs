@@ -29,6 +29,18 @@ use crate::{Failure, SessionState};
 /// A feed keeps track of each row that is logged by its key. A transaction's further additions lock theirs.
 const MAX_ADDITIONS: usize = 4096;
 
+/// How a batch of mutations is accounted for, once the shards have said which rows it has changed.
+pub(super) enum Mutations {
+    Unlogged {
+        table: Oid,
+        frees: bool,
+    },
+    /// A record for each.
+    ByKeys(Vec<Record>),
+    /// They send back their old rows, which are logged like any others.
+    Echoed,
+}
+
 impl Context<'_> {
     /// For a batch that has been sent.
     pub(super) async fn log_events(&self, events: Events) -> Result<(), Failure> {
@@ -62,12 +74,8 @@ impl Context<'_> {
         self.note_unlogged(event.table, KeyChanges { takes, frees });
     }
 
-    /// Readies a batch of mutations. Returns a record for each, unless they will send back their rows.
-    pub(super) async fn describe_mutations(
-        &self,
-        target: &Target,
-        batch: &mut Batch,
-    ) -> Vec<Record> {
+    /// Readies a batch of mutations.
+    pub(super) async fn describe_mutations(&self, target: &Target, batch: &mut Batch) -> Mutations {
         let (txn, table) = (self.txn().await, target.table.oid);
         let draft = &mut *self.session_state.draft.borrow_mut();
         if !target.is_logged || !txn.keeps_change_log() || draft.leaves_unlogged(table) {
@@ -75,18 +83,10 @@ impl Context<'_> {
                 .changes()
                 .next()
                 .is_some_and(|it| it.1.mode() == coordinator::Mode::Update);
-            draft.note_unlogged(
-                table,
-                KeyChanges {
-                    takes: false,
-                    frees,
-                },
-                &self.run.catalog,
-            );
-            return Vec::new();
+            return Mutations::Unlogged { table, frees };
         }
         if txn.is_speculative() {
-            return batch.keys().map(|key| stored(table, key)).collect();
+            return Mutations::ByKeys(batch.keys().map(|key| stored(table, key)).collect());
         }
         // A feed finds the old row by replaying all earlier writes to it. A definition may have rewritten
         // the row, or published it only after some of those.
@@ -102,23 +102,32 @@ impl Context<'_> {
                 mutation: mutation.clone(),
                 parameters: parameters.clone(),
             };
-            return batch.keys().map(addition).collect();
+            return Mutations::ByKeys(batch.keys().map(addition).collect());
         }
         batch.echo_old_rows();
-        Vec::new()
+        Mutations::Echoed
     }
 
+    /// A mutation that has matched no row is no write.
     pub(super) async fn log_mutations(
         &self,
-        records: Vec<Record>,
+        mutations: Mutations,
         answers: &[Written],
     ) -> Result<(), Failure> {
-        for (record, _) in records
-            .iter()
-            .zip(answers)
-            .filter(|it| it.1.has_changed_row())
-        {
-            self.log(record).await?;
+        match mutations {
+            Mutations::Unlogged { table, frees } => {
+                if answers.iter().any(Written::has_changed_row) {
+                    let takes = false;
+                    self.note_unlogged(table, KeyChanges { takes, frees });
+                }
+            }
+            Mutations::ByKeys(records) => {
+                for (record, _) in (records.iter().zip(answers)).filter(|it| it.1.has_changed_row())
+                {
+                    Box::pin(self.log(record)).await?;
+                }
+            }
+            Mutations::Echoed => {}
         }
         Ok(())
     }

@@ -103,14 +103,12 @@ impl<S: RowSink> Writer<'_, '_, S> {
         let is_shared = self.write.overlap.is_written;
         let is_late = mutate.mutation.echo == Echo::Row && self.cx.txn().await.is_speculative();
         let keys = Vec::from_iter(batch.keys().filter(|_| is_shared || is_late).cloned());
-        let records = self
+        let mutations = self
             .cx
             .describe_mutations(&self.write.target, &mut batch)
             .await;
         let answers = self.cx.send(self.table(), batch).await?;
-        if !records.is_empty() {
-            Box::pin(self.cx.log_mutations(records, &answers)).await?;
-        }
+        self.cx.log_mutations(mutations, &answers).await?;
         for (key, written) in keys.iter().zip(&answers) {
             if is_shared && written.has_changed_row() {
                 self.cx.touch(key)?;

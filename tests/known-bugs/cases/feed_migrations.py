@@ -177,6 +177,30 @@ BACKFILLS = [[*first, *fill] for first in FIRSTS for fill in FILLS] + [
 PURGES = [[WHOLE, CENTS, "DELETE FROM T WHERE amount > 400", "ALTER TABLE T ADD CHECK (amount <= 400)"]]
 
 
+PASSES = [
+    ["UPDATE T SET code = 90 WHERE code = 3", "UPDATE T SET code = 3 WHERE code = 5"],
+    ["UPDATE T SET code = 90 WHERE code = 3", "UPDATE T SET code = 91 WHERE code = 90", "UPDATE T SET code = 90 WHERE code = 5"],
+    ["DELETE FROM T WHERE code = 2", "UPDATE T SET code = 2 WHERE code = 7"],
+    ["UPDATE T SET code = 1 WHERE code = 7"],
+]
+DOUBTS = ["ALTER TABLE T ADD CHECK (code > 0) NOT VALID", "ALTER TABLE T ADD UNIQUE (id, code)"]
+PASSED_ON = [[CODED, NEXT_CODE, *writes, rule] for writes in PASSES for rule in DOUBTS]
+# The copy adds this rule afterwards.
+PASSED_ON += [[CODED, NEXT_CODE, *writes, "ALTER TABLE T ADD CHECK (code <> 7)"] for writes in PASSES[2:]]
+
+
+@case("hang")
+def a_write_may_pass_on_a_rewritten_unique_value_before_a_new_rule(db):
+    """A row's last value is still another's when the rewrite is sent."""
+    migrate(db, *PASSED_ON, skips="^UPDATE|^DELETE|<> 7")
+
+
+@case("hang", control=False)
+def a_copy_that_left_out_the_using_follows_a_unique_value_that_is_passed_on(db):
+    """There a row's last value may also be another's first."""
+    migrate(db, *PASSED_ON, has_using=False, skips="^UPDATE|^DELETE|<> 7")
+
+
 @case("hang", control=False, seconds=90)
 def a_copy_that_left_out_the_using_may_require_what_a_write_filled(db):
     """It has filled its own rows, so as to add the rule."""

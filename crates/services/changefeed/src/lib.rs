@@ -23,6 +23,7 @@ mod command;
 mod decoder;
 mod feed;
 mod format;
+mod freed;
 mod lease;
 mod log;
 pub mod lsn;

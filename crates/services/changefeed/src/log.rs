@@ -75,9 +75,7 @@ impl Log {
                 _ => {}
             }
             for series in self.series.values_mut() {
-                if record.changed_tables().contains(&series.table) {
-                    series.add_write(self.records, &record)?;
-                }
+                series.add(self.records, &record)?;
             }
             if let Some(kept) = &mut self.kept {
                 kept.push(record);

@@ -10,7 +10,8 @@
 //! note SET NOT NULL
 //! ```
 //!
-//! It keeps its unique values unless those are what is refused, since their order was worked out for them.
+//! It keeps its unique values, since the rows' order was worked out for those. The exception is if they are
+//! what is refused, and no other row has the last ones at any point of the transaction.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -20,6 +21,7 @@ use catalog::{ReplicaIdentity, Rule, Table};
 use coordinator::TxnError;
 use types::{Expr, Value, wire};
 
+use crate::freed::FreedValues;
 use crate::published::Subscription;
 use crate::relation::Relation;
 use crate::retyped::Retyped;
@@ -48,6 +50,9 @@ pub struct LastRows {
     updated: Columns,
     /// Those of them that a unique index or a row filter reads.
     ordered: Columns,
+    /// What each unique index reads, of those that the table had already.
+    unique: Vec<Columns>,
+    freed: Rc<FreedValues>,
     /// Whether a row has been deleted if no row has its key.
     absence_means_deletion: bool,
 }
@@ -161,6 +166,10 @@ impl LastRows {
                 .filter(|at| updated.contains(at)))
             .collect(),
             updated,
+            unique: (relation.stored.indexes.iter().filter(|it| it.is_unique()))
+                .map(|it| it.expressions().flat_map(columns_of).collect())
+                .collect(),
+            freed: writes.freed.clone(),
             absence_means_deletion: keeps_keys && writes.has_deletes && relation.mirrors_rows(),
         })
     }
@@ -187,14 +196,30 @@ impl LastRows {
             columns.iter().for_each(|at| row[*at] = last[*at].clone());
             row
         };
-        let row = take(
-            row.clone(),
-            &(&(&self.updated - &kept) | &rules.unconverted),
-        );
-        Ok(Fate::Mended(match rules.broken_by(&row).is_empty() {
-            true => row,
-            false => take(row, &kept),
-        }))
+        let keeping =
+            |kept: &Columns| take(row.clone(), &(&(&self.updated - kept) | &rules.unconverted));
+        let mut mended = keeping(&kept);
+        if !rules.broken_by(&mended).is_empty() {
+            mended = take(mended, &kept);
+        }
+        // A mended row has the last types, and so cannot keep these.
+        let unconverted = &rules.unconverted;
+        let has_choice = self.unique.iter().all(|it| it.is_disjoint(unconverted))
+            && self.relation.identity != ReplicaIdentity::Full;
+        Ok(match self.may_collide([row, &mended, &last]) {
+            true if has_choice => Fate::Mended(keeping(&self.ordered)),
+            true if rules.unreadable_in(row).is_empty() => Fate::AsLogged,
+            _ => Fate::Mended(mended),
+        })
+    }
+
+    /// Whether another row may have a unique value that `mended` has taken.
+    fn may_collide(&self, [logged, mended, last]: [&Row; 3]) -> bool {
+        let is_moved = |at: &usize| !logged[*at].is_identical(&mended[*at]);
+        let is_contested = |at: &usize| {
+            !mended[*at].is_identical(&last[*at]) || self.freed.may_have(*at, &last[*at])
+        };
+        (self.unique.iter()).any(|it| it.iter().any(is_moved) && it.iter().any(is_contested))
     }
 }
 

@@ -1,10 +1,12 @@
 //! Where in a log a [series of rewrites](Record::Rewrites) is given, and what was written after it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 
 use catalog::Oid;
 use types::{SqlError, row};
 
+use crate::freed::FreedValues;
 use crate::{Early, Record};
 
 /// Records are known here by their numbers in the log.
@@ -33,6 +35,8 @@ pub struct LaterWrites {
     pub has_deletes: bool,
     /// Whether the log lacks the rows of any.
     pub has_others: bool,
+    /// What they give up, and what that account and later ones do.
+    pub freed: Rc<FreedValues>,
 }
 
 impl Series {
@@ -54,8 +58,25 @@ impl Series {
         (self.last_account, self.writes) = (number, LaterWrites::default());
     }
 
-    /// For a record that [changes](Record::changed_tables) its table.
-    pub fn add_write(&mut self, number: u64, record: &Record) -> Result<(), SqlError> {
+    /// For each record after its first account's header.
+    pub fn add(&mut self, number: u64, record: &Record) -> Result<(), SqlError> {
+        if let Record::Row {
+            table,
+            old: Some(old),
+            new,
+            ..
+        } = record
+            && *table == self.table
+        {
+            Rc::make_mut(&mut self.writes.freed).add(old, new.as_deref())?;
+        }
+        match record.changed_tables().contains(&self.table) {
+            true => self.add_write(number, record),
+            false => Ok(()),
+        }
+    }
+
+    fn add_write(&mut self, number: u64, record: &Record) -> Result<(), SqlError> {
         match record {
             Record::Row {
                 old: Some(old),

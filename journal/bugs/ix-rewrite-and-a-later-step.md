@@ -22,19 +22,21 @@ To leave refused columns out of a row was rejected too, since Debezium would pas
 
 318 random migrations of one rewrite, some writes and some rules, each under a real subscriber that had run all, some or none of the `USING`, the backfills and the rules:
 
-| the copy | PostgreSQL 15 | 0.4.0 | before these two | now |
+| the copy | PostgreSQL 15 | 0.4.0 | before these two | after them |
 |---|---|---|---|---|
 | is right | 188 | 252 | 266 | 287 |
 | stops | 41 | 41 | 37 | 21 |
 | is wrong | 89 | 25 | 15 | 10 |
 
-Each of those copies that is right against PostgreSQL is now right. The 10 that are wrong have no key, and filled or generated a column themselves, so that no change finds their rows. They are wrong against PostgreSQL too, and none was right against 0.4.0.
+Each of those copies that is right against PostgreSQL was then right. [A later fix](keyless-copy-misses-a-write.md) is not counted here. The 10 that are wrong have no key, and filled or generated a column themselves, so that no change finds their rows. They are wrong against PostgreSQL too, and none was right against 0.4.0.
 Of the 21 that stop, 19 were right against 0.4.0. Most stop at a write's own row, which breaks a rule until a second write. PostgreSQL's copy stops there too, and no stream that has each write avoids it.
 
-**Still open.** Each stops a subscriber that already has the rule, and changes nothing there.
+**Still open.** Each stops a subscriber that has run the later step, and changes nothing there.
 
 - A plain copy with a new unique index, if a write before the index deletes or inserts rows, or changes a unique value. The early account is made from the rows after the writes, so it cannot precede those.
   Nor is there one for a table with no key or a new one, or with rewritten keys under `FULL` or a row filter. The search leaves such indexes off its plain copies.
+- A rule that refuses a rewritten unique value, if [the row's last value is one that another gives up](mended-rewrite-collides.md).
+- A copy that ran a second `USING` on a unique column, if a write before it sends a value that another row has there by then.
 - A table that is sent as `FULL`, if the writes also change a key or another unique value, or both insert and delete. A mended row would make a copy with no key miss the later writes, in silence.
 
 **Cost.** A rewrite of a published table stores a further row for each that it changes, and reads the new table once more. Each later step that matters logs the changed rows again.

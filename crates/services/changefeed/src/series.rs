@@ -76,7 +76,8 @@ impl Series {
         }
     }
 
-    fn add_write(&mut self, number: u64, record: &Record) -> Result<(), SqlError> {
+    /// For a record that [changes](Record::changed_tables) its table.
+    pub fn add_write(&mut self, number: u64, record: &Record) -> Result<(), SqlError> {
         match record {
             Record::Row {
                 old: Some(old),

@@ -1,6 +1,6 @@
 # A value that was of its domain already was checked again
 
-Status: mended, but for three ways
+Status: mended
 
 **Found by** a tester of applications' SQL. 0.4.0 has most of it. Polymorphic results and `VARIADIC` arguments had it only [since they gained their domains](j1-records-forget-scales-and-domains.md).
 
@@ -14,6 +14,11 @@ What is stored or cast is still held to `NOT NULL` and to each validated check. 
 
 The first attempt let `array_append(amounts, '-1')` into a variable, since that claimed the domain without checking its literal. Such a call now gives the base type, as in 0.4.0.
 
-**Still open.** An old value is still checked by `jsonb_populate_record`, when PL/pgSQL assigns to another element of its array, and as the argument of a call in an index, a check or a default.
+The fix [trusted several other such claims](initial-state-passes-a-domain.md).
 
-**Test.** `tests/sql/postgres/values_of_a_domain_already.slt`. `a_populated_record_keeps_…` is expected to fail.
+Four ways were mended later: an aggregate's input, a field that `jsonb_populate_record` keeps, the other elements of an array that PL/pgSQL assigns to, and a call or a cast in a stored expression.
+The last also kept a `NOT VALID` check from being added, since that rebuilt the index. Such a value is now marked among its guards, so that `ALTER DOMAIN` gives it only validated checks.
+Leaving out the guarded node was not tried: old and new indexes would then differ in shape, for upserts and for `ATTACH PARTITION`. Those now compare without guards.
+An expression that was stored before finalizing has no mark, and keeps every check until it is made again.
+
+**Test.** `tests/sql/postgres/values_of_a_domain_already.slt`. `values_that_claim_a_domain.slt` beside it, and `a_populated_record_keeps_…`.

@@ -1,6 +1,6 @@
 # An `UPDATE` that shifts a unique key failed if a routine ran between its rows
 
-Status: mended, unless the routine reads that key or writes the statement's tables
+Status: mended, unless the routine reads that table or writes the statement's tables
 
 **Found by** a tester of [an attempt that was undone](unique-write-in-with-runs-ahead.md).
 
@@ -13,7 +13,9 @@ That is just where it used to fail, so no statement that worked has another outc
 
 Meanwhile the table lacks entries, and may hold a unique value twice. So a routine's statement still fails the write, and no handler in between catches that, if it:
 
-- reads such an index, or a column of it;
+- reads such an index, or a column of it. A plan lists every index that it has considered, so nearly any read of the table counts, whether or not a foreign key refers to the column.
+  Listing only those that it uses has not been tried: one that was missed would turn the error into a wrong answer;
+- writes a child whose parent's key is in such an index;
 - writes a table of the outer statement, even by a foreign key's action, since a feed would get the two changes in the wrong order;
 - is a utility, or opens a cursor that calls a stable function. No plan tells what those read.
 
@@ -29,4 +31,4 @@ The other 138 still get it. Six agreed before and did not after. Each was a `MER
 
 **Cost.** Where a routine or `RETURNING` follows a row whose unique key has changed, that row takes two more round trips. A true duplicate is reported at the end of the write. Not timed.
 
-**Test.** `tests/sql/postgres/shifted_keys.slt`, and `tests/known-bugs/cases/shifts.py`, whose last case is expected to fail.
+**Test.** `tests/sql/postgres/shifted_keys.slt`, and `tests/known-bugs/cases/shifts.py`, whose last two cases are expected to fail.

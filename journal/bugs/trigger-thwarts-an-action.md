@@ -11,6 +11,7 @@ PostgreSQL refused the tester's case, whose transaction had written the child. I
 
 **Fix.** If the child or a partition of it has a BEFORE ROW trigger on updates or deletions, children are looked for after the action. If one is left, the old keys are checked as under `NO ACTION`.
 
-**Test.** `tests/sql/ledgerline/cascades.slt`.
+**Test.** `tests/sql/ledgerline/cascades.slt`. Without the fix none of its three refusals is made.
+A random search later found a `DELETE` that only PostgreSQL accepts. It leaves three orphans there, since a trigger puts back what `SET NULL` has cleared.
 
 **Cost.** Such an action looks for children once more. A soft delete that skips `ON DELETE CASCADE` now gets `23503`, where PostgreSQL leaves orphans: we promise that there are none.

@@ -61,3 +61,9 @@ def a_value_that_another_transaction_frees_begins_no_shift(db):
 def a_routine_may_read_the_column_that_its_statement_shifts(db):
     code = db.session().error(SCHEMA, ROWS, look("RETURN (SELECT sum(place) FROM t)"), SHIFT)
     expect(code is None, f"the shift got {code}")
+
+
+@case("promise", coordinators=1)
+def a_routine_may_read_another_column_of_the_table_that_its_statement_shifts(db):
+    code = db.session().error(SCHEMA, ROWS, look("RETURN (SELECT list FROM t WHERE id = k)"), SHIFT)
+    expect(code is None, f"the shift got {code}")

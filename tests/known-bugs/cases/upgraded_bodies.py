@@ -69,3 +69,21 @@ def an_old_bodys_caller_needs_no_schema_that_its_owner_may_use(db):
     session = db.session()
     found = session("SET ROLE teller", "SELECT lent()"), session.error("SELECT taken()")
     expect(found == ([(2,)], "42501"), found)
+
+
+@case("wrong", coordinators=1, control=False)
+def an_old_definition_keeps_its_choice_between_a_domain_and_another_type(db):
+    """journal/bugs/old-definition-changes-its-overload.md."""
+    before_finalize(
+        db,
+        "CREATE DOMAIN d AS int",
+        *(f"CREATE FUNCTION {name}({ty}) RETURNS text RETURN '{ty} '" for name, ty in [("f", "d"), ("f", "int8"), ("g", "d"), ("g", "float8")]),
+        "CREATE FUNCTION body() RETURNS text RETURN f(1) || f(1::int8) || g(1) || g(1::float8)",
+        "CREATE VIEW old AS SELECT f(1) || f(1::int8) || g(1) || g(1::float8)",
+    )
+    finalize(db)
+    session = db.session()
+    for step in "SELECT", "CREATE VIEW new AS SELECT g(1) || g(1::d)":
+        found = session(step, "SELECT body(), * FROM old")
+        expect(found == [("d int8 d float8 ",) * 2], found)
+    expect(session("TABLE new") == [("float8 d ",)], "a new view does not choose as PostgreSQL does")

@@ -257,7 +257,7 @@ impl Scope<'_> {
         if let Some(base) = base {
             expr = Expr::Apply(Operation::Cut(to, base), vec![expr]);
         }
-        expr = self.resolver.constrain_by(guards, expr, (to, modifier));
+        expr = self.hold_to(guards, expr, (to, modifier));
         Ok(Typed {
             modifier: modifier.or(fields),
             ..Typed::new(expr, to).deriving(collation)
@@ -351,19 +351,30 @@ impl Scope<'_> {
             ))
             .with_hint("You will need to rewrite or cast the expression.")
         })?;
-        Ok((self.resolver).constrain_by(guards, fit(expr, *ty, base), (*ty, *modifier)))
+        Ok(self.hold_to(guards, fit(expr, *ty, base), (*ty, *modifier)))
     }
 
-    /// A stored expression has them all, as it would after the next `ALTER DOMAIN`.
-    fn guards_for(
-        &self,
-        typed: &Typed,
-        (ty, modifier): catalog::FullType,
-        again: Guards,
-    ) -> Guards {
-        let is_spared = (typed.ty, typed.modifier) == (Some(ty), modifier)
-            && !matches!(self.clause(), Clause::Stored(_))
-            && !self.resolver.keeps_old_results();
-        if is_spared { again } else { Guards::All }
+    fn hold_to(&self, guards: Guards, value: Expr, (ty, modifier): catalog::FullType) -> Expr {
+        let mut value = self.resolver.constrain_by(guards, value, (ty, modifier));
+        if guards != Guards::All
+            && matches!(self.clause(), Clause::Stored(_))
+            && self.resolver.domain_base(ty, modifier).is_some()
+        {
+            value.mark_as_of_its_domain();
+        }
+        value
+    }
+
+    /// A stored expression has those that the next `ALTER DOMAIN` would give it: below version 7, all.
+    fn guards_for(&self, typed: &Typed, wanted: catalog::FullType, again: Guards) -> Guards {
+        let is_same = (typed.ty, typed.modifier) == (Some(wanted.0), wanted.1);
+        match self.clause() {
+            _ if !is_same || self.resolver.keeps_old_results() => Guards::All,
+            Clause::Stored(_) if self.resolver.cluster_version() < base::ClusterVersion::V7 => {
+                Guards::All
+            }
+            Clause::Stored(_) => Guards::Validated,
+            _ => again,
+        }
     }
 }

@@ -127,12 +127,19 @@ impl Scope<'_> {
                 &column.name,
                 (column.ty, column.lasting_modifier()),
             )?;
-            let arms = vec![object.clone().has_member(&column.name), new, old.expr];
-            let value = self.resolver.constrain(
-                Expr::Apply(Operation::Case, arms),
-                column.ty,
-                column.modifier,
-            );
+            let (is_given, ty) = (object.clone().has_member(&column.name), column.ty);
+            let constrain = |value| self.resolver.constrain(value, ty, column.modifier);
+            let case = |arms: [Expr; 3]| Expr::Apply(Operation::Case, arms.into());
+            let value = if self.resolver.keeps_old_results()
+                || self.resolver.domain_base(ty, column.modifier).is_none()
+            {
+                constrain(case([is_given, new, old.expr]))
+            } else {
+                // As in PostgreSQL, a field that is kept is not checked again, but one of no row is.
+                let lacks_row = Expr::Apply(Operation::IsNull, vec![base.expr.clone()]);
+                let is_new = Expr::Apply(Operation::Or, vec![is_given, lacks_row]);
+                case([is_new, constrain(new), old.expr])
+            };
             Ok((
                 value,
                 ResultColumn {

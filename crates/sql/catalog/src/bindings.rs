@@ -38,6 +38,9 @@ pub struct Bindings {
     /// See [`View::hidden_extensions`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hidden_extensions: Vec<Oid>,
+    /// Whether the text was stored below cluster version 7. See [`View::tells_domains_apart`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_old_overloads: bool,
     /// Those of `ON CONFLICT ON CONSTRAINT`.
     pub constraints: Vec<BoundName>,
 }

@@ -151,6 +151,10 @@ impl Routine {
         self.inputs().map(|it| it.ty).collect()
     }
 
+    pub fn takes_a_domain(&self) -> bool {
+        self.inputs().any(|it| it.ty.modifier().is_some())
+    }
+
     pub fn is_polymorphic(&self) -> bool {
         self.inputs()
             .any(|it| matches!(it.ty, RoutineType::Polymorphic(_)))

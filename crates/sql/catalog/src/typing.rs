@@ -167,7 +167,7 @@ impl Catalog {
         self.some_guards(Guards::All, (ty, modifier))
     }
 
-    fn some_guards(&self, which: Guards, (ty, modifier): FullType) -> Vec<Expr> {
+    pub fn some_guards(&self, which: Guards, (ty, modifier): FullType) -> Vec<Expr> {
         let Some((named, domain)) = self
             .domain_of(ty, modifier)
             .filter(|_| which != Guards::None)

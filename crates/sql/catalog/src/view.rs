@@ -35,6 +35,10 @@ pub struct View {
     /// of theirs. None is noted below cluster version 7.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub hidden_extensions: Vec<Oid>,
+    /// Whether it calls a routine that takes a domain, and was made at cluster version 7 or later.
+    /// An older one chooses among overloads as if each domain were its base type.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub tells_domains_apart: bool,
     pub comment: Option<String>,
 }
 

@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use catalog::{Column, Constraint, Domain, Form, Oid, Rule, Table, UserType};
+use catalog::{Column, Constraint, Domain, Form, Guards, Oid, Rule, Table, UserType};
 use parser::ast::QualifiedName;
 use parser::ast::definition::{
     self as ast, Action, ColumnAction, ColumnDefinition, ColumnSource, ConstraintKind,
@@ -262,13 +262,17 @@ fn renew(
     expr: &mut Expr,
     copied_bytes: &mut usize,
 ) -> Bound<()> {
+    let is_marked = expr.is_marked_as_of_its_domain();
     match expr {
         Expr::Apply(Operation::Guarded(ty, modifier), operands)
             if catalog.types_within(*ty, Some(*modifier)).contains(&domain) =>
         {
-            operands.truncate(1);
+            operands.truncate(1 + usize::from(is_marked));
             renew(catalog, domain, &mut operands[0], copied_bytes)?;
             operands.extend(match modifier.as_domain() {
+                Some(_) if is_marked => {
+                    catalog.some_guards(Guards::Validated, (*ty, Some(*modifier)))
+                }
                 Some(_) => catalog.guards(*ty, Some(*modifier)),
                 None => catalog.field_guards(*ty),
             });

@@ -67,6 +67,10 @@ impl Editor<'_> {
             search_path: self.names.schemas().map(|it| it.oid).collect(),
             rows: Some(query.rows).filter(|it| !it.is_empty() || !query.mentions.is_empty()),
             hidden_extensions: self.hidden_extensions(&query.mentions),
+            tells_domains_apart: self.stores_bindings()
+                && (query.mentions.iter())
+                    .filter_map(|it| self.catalog().routine(*it))
+                    .any(|it| it.takes_a_domain()),
             mentions: query.mentions,
             comment: None,
         };

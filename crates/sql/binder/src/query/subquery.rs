@@ -107,8 +107,10 @@ impl Scope<'_> {
         };
         let array = self.call_subquery(SubqueryKind::Scalar, relation, captures, Vec::new())?;
         let empty = Expr::Constant(types::Array::list(ty, Vec::new())?.into());
+        // A stack of the arrays of a domain is not of that domain.
+        let modifier = query.columns[0].modifier;
         Ok(Typed {
-            modifier: query.columns[0].modifier,
+            modifier: modifier.filter(|_| self.resolver.domain_base(ty, modifier) != Some(ty)),
             collation: query.columns[0].collation.implicit().for_result(ty),
             ..Typed::new(Expr::Apply(Operation::Coalesce, vec![array, empty]), ty)
         })

@@ -36,6 +36,8 @@ pub struct Wording {
     pub routines: BTreeSet<BoundName>,
     pub extensions: RefCell<BTreeSet<BoundName>>,
     pub hidden_extensions: RefCell<BTreeSet<catalog::Oid>>,
+    /// See [`catalog::Bindings::has_old_overloads`].
+    pub has_old_overloads: bool,
     pub constraints: BTreeSet<BoundName>,
     names_a_role: bool,
 }

@@ -1,14 +1,14 @@
 //! A call of a user's function or aggregate, and CALL.
 
-use catalog::{Column, Extent, Parameter, Privileges, Routine, RoutineKind, RoutineType};
+use catalog::{Column, Extent, FullType, Parameter, Privileges, Routine, RoutineKind, RoutineType};
 use parser::ast::{Call, CallArguments, Expression, QualifiedName, TypeName};
 use types::signature::{self, Pattern};
 use types::{
-    Collation, Expr, Function, Modifier, Operation, RoutineCall, Service, SqlError, SqlState, Type,
-    Value,
+    Category, Collation, Expr, Function, Modifier, Operation, RoutineCall, Service, SqlError,
+    SqlState, Type, Value,
 };
 
-use super::overloads::{Reading, choose, passed};
+use super::overloads::{Reading, choose, domain_of, passed};
 use super::template::template;
 use crate::algebra::Relation;
 use crate::call::wrong_kind;
@@ -43,7 +43,7 @@ impl Scope<'_> {
             && call.over.is_none();
         let mut arguments = self.bind_all_but_rows(written)?;
         let extension = self.extension_function(name);
-        let reading = match self.resolver.keeps_old_results() {
+        let reading = match self.chooses_as_of_old(&routines) {
             true => super::old_overloads::choose(call, routines, &arguments)?,
             false => choose(call, routines, &arguments, extension.as_deref())?,
         };
@@ -61,11 +61,16 @@ impl Scope<'_> {
         let routine = reading.routine.clone();
         let is_listable = matches!(arguments[..], [Typed { ty: Some(ty), .. }] if ty.scalar() == ty && ty != Type::Record);
         let collation = Derivation::among(&arguments)?;
+        let inputs = Vec::from_iter(arguments.iter().map(|it| ResultColumn {
+            modifier: domain_of(it),
+            ..ResultColumn::new("input", Type::Text)
+        }));
         let mut applied = self.apply_routine(&reading, arguments)?;
         check_kind(&routine, name, is_plain)?;
         if routine.kind == RoutineKind::Aggregate {
             let group = self.group_as_array(call, written, &reading, is_listable)?;
             applied.operands.splice(..routine.inputs().count(), [group]);
+            applied.operands.extend(template(&inputs)?);
         }
         Ok(Some(
             self.result_of_routine(&routine, applied)?
@@ -115,9 +120,10 @@ impl Scope<'_> {
             && !self.resolver.keeps_old_results();
         let schema = || Some("pg_catalog".to_owned());
         // Inputs are told apart as values of their parameters' types.
-        for (input, pattern) in inputs.iter_mut().zip(&reading.patterns) {
+        let types = reading.patterns.iter().zip(reading.domains());
+        for (input, (pattern, domain)) in inputs.iter_mut().zip(types) {
             if let (true, &Pattern::Exactly(ty)) = (is_distinct, pattern)
-                && let Some(to) = TypeName::built_in(ty)
+                && let Some(to) = name_of(ty, self.resolver.base_modifier(ty, domain))
             {
                 let cast = Expression::Cast(input.clone().into(), to.into());
                 let keys = call.order.iter_mut().map(|it| &mut it.expression);
@@ -169,7 +175,8 @@ impl Scope<'_> {
         self.need_to_call(routine);
         let collation = self.collation_inside(routine, Derivation::among(&arguments)?);
         let (mut patterns, mut types) = (reading.patterns.clone(), types_of(&arguments));
-        let domains = self.domains_given(&patterns, &arguments);
+        let mut domains = self.domains_given(&patterns, &arguments);
+        domains.extend(self.domains_omitted(reading));
         let modifier_of = |ty: RoutineType| ty.modifier().or(domain_for(ty.pattern(), &domains));
         let mut given = vec![Vec::new(); parameters.len()];
         (reading.places.iter().zip(arguments)).for_each(|(place, it)| given[*place].push(it));
@@ -193,12 +200,11 @@ impl Scope<'_> {
             });
             let is_fitted = given
                 .iter()
-                .all(|it| it.ty.is_some() || is_spared(it, routine))
-                && (!given.is_empty() || self.marks_omissions);
+                .all(|it| it.ty.is_some() || is_spared(it, routine));
             let is_of_base_type = domain.is_none() && settle_on_a_base_type(parameter, &given);
             let mut operand = match reading.gathers && place + 1 == parameters.len() {
                 true => self.gathered(parameter, ty, given)?,
-                false => self.argument_bound(parameter, ty, given)?,
+                false => self.argument_bound(parameter, (ty, domain), given)?,
             };
             // A cast from a domain to its base type takes no operation, but decides what the routine gives.
             if is_of_base_type {
@@ -251,6 +257,28 @@ impl Scope<'_> {
         patterns.iter().zip(arguments).filter_map(domain).collect()
     }
 
+    /// The same for the defaults of the `anycompatible` parameters that a call leaves out.
+    fn domains_omitted(&self, reading: &Reading) -> Vec<(Pattern, Option<Modifier>)> {
+        let parameters = passed(&reading.routine).into_iter().enumerate();
+        let omitted = parameters.filter(|(place, it)| {
+            !reading.places.contains(place) && it.ty.pattern().is_tied_to(Pattern::AnyCompatible)
+        });
+        let typed = |(_, parameter): (_, &Parameter)| {
+            let (default, ty) = parameter.default.as_ref()?;
+            let modifier = match default.unmarked() {
+                Expr::Apply(Operation::Guarded(_, domain), _) => Some(domain),
+                _ => None,
+            };
+            let value = Typed {
+                modifier,
+                ..Typed::new(default.clone(), (*ty)?)
+            };
+            Some((parameter.ty.pattern(), value))
+        };
+        let (patterns, defaults): (Vec<_>, Vec<_>) = omitted.filter_map(typed).unzip();
+        self.domains_given(&patterns, &defaults)
+    }
+
     /// The domain of what one of the library's functions returns, if that is polymorphic.
     pub(crate) fn domain_returned(
         &self,
@@ -272,7 +300,9 @@ impl Scope<'_> {
     ) -> Option<Modifier> {
         // The library reads a literal as the base type, so the result may break the domain's checks.
         let mut given = patterns.iter().zip(arguments);
-        let is_checked = given.all(|(pattern, it)| it.ty.is_some() || !pattern.is_tied_to(wanted));
+        let is_checked = given.all(|(pattern, it)| it.ty.is_some() || !pattern.is_tied_to(wanted))
+            // It gives any of an enum's labels, too.
+            && !patterns.contains(&Pattern::AnyEnum);
         domain_for(wanted, &self.domains_given(patterns, arguments)).filter(|_| is_checked)
     }
 
@@ -303,18 +333,22 @@ impl Scope<'_> {
     fn argument_bound(
         &mut self,
         parameter: &Parameter,
-        ty: Type,
+        (ty, domain): FullType,
         mut given: Vec<Typed>,
     ) -> Bound<Expr> {
         match given.pop() {
             Some(row) if ty == Type::Record && row.ty.is_some() => Ok(row.expr),
             Some(value) => self.fit_argument(value, parameter, (ty, parameter.ty.modifier())),
-            None => self.omitted_argument(parameter, ty),
+            None => self.omitted_argument(parameter, (ty, domain)),
         }
     }
 
-    /// A parameter's default, as an argument of type `ty`.
-    pub(crate) fn omitted_argument(&mut self, parameter: &Parameter, ty: Type) -> Bound<Expr> {
+    /// A parameter's default, as an argument of type `ty`. A polymorphic one may stand for a `domain`.
+    pub(crate) fn omitted_argument(
+        &mut self,
+        parameter: &Parameter,
+        (ty, domain): FullType,
+    ) -> Bound<Expr> {
         let value = match &parameter.default {
             Some((default, Some(from))) if self.marks_omissions => {
                 Typed::new(default.clone(), *from)
@@ -323,7 +357,10 @@ impl Scope<'_> {
             Some((default, None)) => Typed::unknown(default.clone()),
             None => unreachable!("the reading has been found to fit"),
         };
-        let value = self.convert(value, ty)?;
+        let mut value = self.convert(value, ty)?;
+        if domain.is_some() {
+            value = self.fit_argument(Typed::new(value, ty), parameter, (ty, domain))?;
+        }
         Ok(match self.marks_omissions {
             true => Expr::Apply(Operation::Omitted, vec![value]),
             false => value,
@@ -420,6 +457,20 @@ impl Scope<'_> {
             Some(outputs).filter(|it| !it.is_empty()),
         ))
     }
+}
+
+/// That of a built-in type, with `modifier` if it rounds. A cast would cut a string that is too long.
+fn name_of(ty: Type, modifier: Option<Modifier>) -> Option<TypeName> {
+    let mut name = TypeName::built_in(ty)?;
+    let rounds = ty == Type::Numeric || ty == Type::Interval || ty.category() == Category::DateTime;
+    if rounds
+        && modifier.is_some()
+        && let Ok(Expression::Cast(_, spelled)) =
+            parser::parse_expression(&format!("NULL::{}", ty.display(modifier)))
+    {
+        name.modifiers = spelled.modifiers;
+    }
+    Some(name)
 }
 
 /// PostgreSQL puts a body in SQL in place of its call, and so checks no null that it leaves unused.

@@ -1,4 +1,4 @@
-//! The choice among overloads under [`catalog::Rules::Version6`], which takes a domain for its base type.
+//! The choice among overloads below cluster version 7, which takes a domain for its base type.
 
 use std::rc::Rc;
 
@@ -9,7 +9,32 @@ use types::signature::{self, Overload};
 use super::overloads::{Reading, domain_of};
 use crate::Bound;
 use crate::coerce::types_of;
-use crate::scope::Typed;
+use crate::query::Views;
+use crate::scope::{Scope, Typed};
+
+impl Scope<'_> {
+    /// Whether to choose among `routines` in this way. A view or a standard body that was stored below
+    /// cluster version 7 does so for good, and so goes on calling what it did.
+    pub(super) fn chooses_as_of_old(&mut self, routines: &[Rc<Routine>]) -> bool {
+        if self.resolver.keeps_old_results() {
+            return true;
+        }
+        if !routines.iter().any(|it| it.takes_a_domain()) {
+            return false;
+        }
+        match &self.views {
+            Views::Expanding(view) => !view.tells_domains_apart,
+            Views::Running(bindings) => bindings.has_old_overloads,
+            Views::Outside => self.made_with.is_some(),
+            Views::Defining(_) => {
+                let is_old = self.made_with.is_some()
+                    || self.resolver.cluster_version() < base::ClusterVersion::V7;
+                self.wording.has_old_overloads |= is_old;
+                is_old
+            }
+        }
+    }
+}
 
 /// See [`super::overloads::choose`].
 pub(super) fn choose(

@@ -152,6 +152,7 @@ fn note_meanings(
         routines: wording.routines.iter().cloned().collect(),
         extensions: wording.extensions.borrow().iter().cloned().collect(),
         hidden_extensions: wording.hidden_extensions.borrow().iter().copied().collect(),
+        has_old_overloads: wording.has_old_overloads,
         constraints: wording.constraints.iter().cloned().collect(),
     };
     let mut mentions = mentions.into_inner();

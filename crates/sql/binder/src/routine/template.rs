@@ -1,5 +1,5 @@
-//! Carries types to whoever runs a call: those of a polymorphic routine's arguments, and those of a
-//! column definition list.
+//! Carries types to whoever runs a call: those of a polymorphic routine's arguments, the domains of an
+//! aggregate's inputs, and those of a column definition list.
 //!
 //! They follow the call's arguments as a record of nulls. If any has a modifier, an integer for each
 //! comes next: the modifier's number, the negated OID of a domain, or -1.

@@ -103,6 +103,7 @@ fn in_terms_of(computed: &[(Id, Expr)], expr: &Expr, provisos: &mut Vec<Expr>) -
 
 /// The provisos on which what is `asked` is the same as what is `stored`, if it can be.
 pub(super) fn matched(stored: &Expr, asked: &Expr) -> Option<Vec<Expr>> {
+    let plain = |it: &Expr| it.without_guards().with_plain_casts();
     match (stored, asked) {
         // Other values that are equal may give different results, as do a month and 30 days.
         (Expr::Constant(Value::Text(_) | Value::Integer(_) | Value::Label(_)), _)
@@ -117,7 +118,7 @@ pub(super) fn matched(stored: &Expr, asked: &Expr) -> Option<Vec<Expr>> {
         // A dump repeats the length of a domain inside a cast to it.
         // Guards change no value, and a query leaves them off one that has its domain already.
         (Expr::Apply(a @ types::Operation::Guarded(..), stored), Expr::Apply(b, asked))
-            if a == b && stored[0].with_plain_casts() == asked[0].with_plain_casts() =>
+            if a == b && plain(&stored[0]) == plain(&asked[0]) =>
         {
             Some(Vec::new())
         }

@@ -108,7 +108,23 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
             (Operation::Guarded(..) | Operation::EachGuarded, [value, guards @ ..]) => {
                 self.guarded(operation, value, guards)
             }
+            (Operation::Cast(_), [text, now @ Expr::Apply(..), zone]) => {
+                self.read_time(operation, [text, now, zone])
+            }
             _ => self.apply_eagerly(operation, operands),
+        }
+    }
+
+    /// Asks for the time only if the text needs it, as `today` does. An index's function has no clock.
+    #[inline(never)]
+    fn read_time(&self, cast: Operation, [text, now, zone]: [&Expr; 3]) -> Result<Value, SqlError> {
+        let operands = self.pair(text, zone)?.map(Expr::Constant);
+        match self.apply_eagerly(cast, &operands) {
+            Err(error) if error.state == crate::SqlState::FEATURE_NOT_SUPPORTED => {
+                let [text, zone] = operands;
+                self.apply_eagerly(cast, &[text, now.clone(), zone])
+            }
+            outcome => outcome,
         }
     }
 

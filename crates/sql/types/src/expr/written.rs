@@ -7,7 +7,19 @@ impl Expr {
     /// It is only for comparing. It lacks what the binder adds to a call of a routine for its arguments'
     /// domains and collation, and the length that a dump repeats inside a cast to a domain.
     pub fn as_written(&self) -> Self {
-        self.unmarked().without_additions()
+        self.unmarked().without_guards().without_additions()
+    }
+
+    /// Likewise only for comparing. Guards change no value, and one that has its domain already may lack them.
+    pub fn without_guards(&self) -> Self {
+        let Self::Apply(operation, operands) = self else {
+            return self.clone();
+        };
+        let kept = match operation {
+            Operation::Guarded(..) => &operands[..1],
+            _ => operands,
+        };
+        Self::Apply(*operation, kept.iter().map(Self::without_guards).collect())
     }
 
     fn without_additions(self) -> Self {

@@ -35,6 +35,19 @@ impl Expr {
         Self::Apply(Operation::Guarded(ty, Modifier::domain(0)), guards)
     }
 
+    /// Marks a [guarded](Operation::Guarded) value as one that was of its domain already, by a first
+    /// guard that is null. In a stored expression it then gains no check that is `NOT VALID`.
+    pub fn mark_as_of_its_domain(&mut self) {
+        if let Self::Apply(Operation::Guarded(..), operands) = self {
+            operands.insert(1, Self::Constant(Value::Null));
+        }
+    }
+
+    pub fn is_marked_as_of_its_domain(&self) -> bool {
+        matches!(self, Self::Apply(Operation::Guarded(..), operands)
+            if operands.get(1) == Some(&Self::Constant(Value::Null)))
+    }
+
     /// Raises an error if this condition is false. It is the domain's `check`, or else its `NOT NULL`.
     pub fn guard(self, domain: &str, check: Option<&str>) -> Self {
         let operation = Operation::Function(Function::named("_domain_guard")[0], Type::Boolean);

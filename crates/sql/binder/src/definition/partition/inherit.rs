@@ -100,7 +100,7 @@ pub fn check_columns(parent: &Table, child: &Table) -> Bound<()> {
 /// A table that is attached must already be held to its parent's checks and generation expressions.
 pub fn check_rules(parent: &Table, child: &Table) -> Bound<()> {
     let translation = Translation(parent.positions_in(child));
-    let is_same = |its: &Expr, own: &Expr| translation.expr(its).unmarked() == own.unmarked();
+    let is_same = |its: &Expr, own: &Expr| mean_the_same(&translation.expr(its), own);
     for (column, place) in parent.columns.iter().zip(&translation.0) {
         if let Source::Generated(its) = &column.source
             && let Some(Source::Generated(own)) = place.map(|at| &child.columns[at].source)
@@ -129,6 +129,10 @@ pub fn check_rules(parent: &Table, child: &Table) -> Bound<()> {
     Ok(())
 }
 
+fn mean_the_same(a: &Expr, b: &Expr) -> bool {
+    a.unmarked().without_guards() == b.unmarked().without_guards()
+}
+
 /// The OIDs of a table's indexes, constraints and triggers.
 pub fn parts(table: &Table) -> Vec<Oid> {
     let indexes = table.all_indexes().map(|it| it.oid);
@@ -152,7 +156,10 @@ pub fn are_alike((parent, original): (&Table, Oid), (child, copy): (&Table, Oid)
     };
     let essence = |mut it: Index| {
         let values = it.keys.iter_mut().map(|key| &mut key.value);
-        values.chain(&mut it.predicate).for_each(forget_omissions);
+        for expr in values.chain(&mut it.predicate) {
+            *expr = expr.without_guards();
+            forget_omissions(expr);
+        }
         (it.keys, it.included, it.predicate, it.uniqueness, it.method)
     };
     essence(Translation(parent.positions_in(child)).index(original)) == essence(copy.clone())
@@ -294,7 +301,7 @@ impl Editor<'_> {
     fn inherit_constraint(&mut self, mut copy: Constraint, child: &mut Table) -> Bound<Oid> {
         let linked = copy_of(child, copy.oid);
         let is_alike = |it: &Constraint| match it.condition().zip(copy.condition()) {
-            Some((own, its)) => it.name == copy.name && own.unmarked() == its.unmarked(),
+            Some((own, its)) => it.name == copy.name && mean_the_same(own, its),
             None => it.rule == copy.rule,
         };
         let serves = |it: &Constraint| match linked {

@@ -3,7 +3,7 @@
 
 use catalog::{Routine, Source};
 use types::signature::Pattern;
-use types::{Expr, Operation, SqlState, Value};
+use types::{Expr, Operation, SqlState};
 
 use crate::Bound;
 use crate::definition::editor::Editor;
@@ -84,15 +84,18 @@ fn renew(expr: &mut Expr, routine: &Routine, scope: &mut Scope<'_>) -> Bound<()>
     if operation.routine().is_none_or(|it| it.oid != routine.oid.0) {
         return Ok(());
     }
+    // After its arguments, a polymorphic call has their types.
+    let constants = operands.iter().skip(routine.inputs().count());
+    let constants = Vec::from_iter(constants.filter_map(|it| match it {
+        Expr::Constant(value) => Some(value.clone()),
+        _ => None,
+    }));
+    let settled = crate::read_templates(&constants).next();
     for (place, parameter) in routine.inputs().enumerate() {
-        // After its arguments, a polymorphic call has a record of their types.
-        let ty = match (
-            parameter.ty.pattern(),
-            operands.get(routine.inputs().count()),
-        ) {
+        let ty = match (parameter.ty.pattern(), &settled) {
             _ if !matches!(operands[place], Expr::Apply(Operation::Omitted, _)) => continue,
-            (Pattern::Exactly(ty), _) => ty,
-            (_, Some(Expr::Constant(Value::Record(settled)))) => settled.fields()[place].ty,
+            (Pattern::Exactly(ty), _) => (ty, None),
+            (_, Some(settled)) => (settled[place].1.ty, settled[place].1.modifier),
             _ => unreachable!("a polymorphic call says which types it has settled on"),
         };
         operands[place] = scope.omitted_argument(parameter, ty)?;

@@ -87,6 +87,8 @@ struct Invocation {
     arguments: Row,
     /// One for each parameter.
     types: Vec<ValueType>,
+    /// For each input of an aggregate, the domain that its values are of before they are converted.
+    input_domains: Vec<Option<types::Modifier>>,
     returns: ValueType,
     /// The fields of its result, if that is a row and they are known.
     fields: Option<Vec<(String, ValueType)>>,
@@ -180,25 +182,11 @@ impl Invocation {
         let templates = operands.split_off(count);
         let mut templates = binder::read_templates(&templates);
         let given = routine.is_polymorphic().then(|| templates.next()).flatten();
-        let settle = |ty: RoutineType| match ty.pattern() {
-            signature::Pattern::Exactly(exact) => {
-                Ok::<_, SqlError>(ValueType::new(exact, ty.modifier()))
-            }
-            wanted => {
-                let patterns = Vec::from_iter(routine.inputs().map(|it| it.ty.pattern()));
-                let given = || given.iter().flatten().map(|it| &it.1);
-                let types = Vec::from_iter(given().map(|it| Some(it.ty)));
-                let mut tied = patterns
-                    .iter()
-                    .zip(given())
-                    .filter(|it| it.0.is_tied_to(wanted));
-                let domain = tied.find_map(|it| it.1.modifier);
-                Ok(ValueType::new(
-                    signature::instantiate(wanted, &patterns, &types)?,
-                    domain,
-                ))
-            }
-        };
+        let given = Vec::from_iter(given.into_iter().flatten().map(|it| it.1));
+        let settle = |ty| settle(ty, &routine, &given);
+        let inputs = (routine.kind == RoutineKind::Aggregate).then(|| templates.next());
+        let input_domains = inputs.into_iter().flatten().flatten();
+        let input_domains = input_domains.map(|it| it.1.modifier).collect();
         let types = routine
             .parameters
             .iter()
@@ -221,6 +209,7 @@ impl Invocation {
             catalog: catalog.clone(),
             arguments: operands,
             types,
+            input_domains,
             returns,
             fields,
             may_return_late: false,
@@ -229,6 +218,21 @@ impl Invocation {
             collation,
         })
     }
+}
+
+/// What `ty` stands for in a call of `routine` whose inputs have the `given` types.
+fn settle(ty: RoutineType, routine: &Routine, given: &[ValueType]) -> Result<ValueType, SqlError> {
+    let wanted = ty.pattern();
+    if let signature::Pattern::Exactly(exact) = wanted {
+        return Ok(ValueType::new(exact, ty.modifier()));
+    }
+    let patterns = Vec::from_iter(routine.inputs().map(|it| it.ty.pattern()));
+    let types = Vec::from_iter(given.iter().map(|it| Some(it.ty)));
+    let mut tied = (patterns.iter().zip(given)).filter(|it| it.0.is_tied_to(wanted));
+    Ok(ValueType::new(
+        signature::instantiate(wanted, &patterns, &types)?,
+        tied.find_map(|it| it.1.modifier),
+    ))
 }
 
 impl Context<'_> {

@@ -177,13 +177,10 @@ impl Nest<'_> {
         let Body::Aggregate(aggregation) = &invocation.routine.body else {
             unreachable!("only an aggregate is folded")
         };
-        let patterns = Vec::from_iter(invocation.routine.inputs().map(|it| it.ty.pattern()));
-        let given = Vec::from_iter(invocation.types.iter().map(|it| Some(it.ty)));
-        let state_type = ValueType::from(types::signature::instantiate(
-            aggregation.state.pattern(),
-            &patterns,
-            &given,
-        )?);
+        let is_present = self.session_state.calls.rules() == catalog::Rules::Present;
+        let mut state_type =
+            super::settle(aggregation.state, &invocation.routine, &invocation.types)?;
+        state_type.modifier = state_type.modifier.filter(|_| is_present);
         let is_strict = match &aggregation.transition {
             Support::Routine(oid) => self
                 .catalog()
@@ -194,43 +191,42 @@ impl Nest<'_> {
                 .iter()
                 .all(|it| it.operation(Type::Void).is_some_and(|it| it.is_strict())),
         };
-        let mut state = self
-            .convert(
-                (aggregation.initial.clone().into(), Type::Text),
-                &state_type,
-            )
-            .await?;
+        let mut state = match &aggregation.initial {
+            Some(text) => (self.convert((text.clone().into(), Type::Text), &state_type)).await?,
+            None => Value::Null,
+        };
         let owner = invocation.routine.owner;
         let mut awaits_first = is_strict && state.is_null();
-        for mut inputs in inputs_of(&invocation.arguments[0]) {
-            if is_strict && inputs.iter().any(|it| it.0.is_null()) {
-                continue;
-            }
-            if std::mem::take(&mut awaits_first) && !inputs.is_empty() {
-                state = self.convert(inputs.swap_remove(0), &state_type).await?;
-                continue;
-            }
-            let mut arguments = vec![Variable::new(state, state_type.clone())];
-            for (input, ty) in inputs.into_iter().zip(&invocation.types) {
-                // The call has checked its arguments.
-                let input = match input.0.is_null() {
-                    true => Value::Null,
-                    false => self.convert(input, ty).await?,
-                };
+        for inputs in inputs_of(&invocation.arguments[0]) {
+            let is_skipped = is_strict && inputs.iter().any(|it| it.0.is_null());
+            let mut arguments = vec![Variable::new(Value::Null, state_type.clone())];
+            let types = invocation.input_domains.iter().zip(&invocation.types);
+            for ((mut input, from), (domain, ty)) in inputs.into_iter().zip(types) {
+                if is_present || !(is_skipped || input.is_null()) {
+                    input = (self.convert((input, ValueType::new(from, *domain)), ty)).await?;
+                }
                 arguments.push(Variable::new(input, ty.clone()));
             }
-            state = self
-                .call_support((&aggregation.transition, owner), &sites[0], &arguments)
-                .await?;
+            if is_skipped {
+                continue;
+            }
+            arguments[0] = Variable::new(state, state_type.clone());
+            let next = match std::mem::take(&mut awaits_first) && arguments.len() > 1 {
+                true => (arguments[1].value.clone(), arguments[1].ty.clone()),
+                false => {
+                    (self.call_support((&aggregation.transition, owner), &sites[0], &arguments))
+                        .await?
+                }
+            };
+            state = self.convert(next, &state_type).await?;
         }
         if let Some(finish) = &aggregation.finish {
-            state = self
-                .call_support(
-                    (finish, owner),
-                    &sites[1],
-                    &[Variable::new(state, state_type)],
-                )
-                .await?;
+            let last = [Variable::new(state, state_type)];
+            let result = self.call_support((finish, owner), &sites[1], &last).await?;
+            state = match is_present {
+                true => self.convert(result, &invocation.returns).await?,
+                false => result.0,
+            };
         }
         Ok(Rows::just(vec![state]))
     }
@@ -240,7 +236,7 @@ impl Nest<'_> {
         (support, owner): (&Support, Oid),
         site: &Site,
         variables: &[Variable],
-    ) -> Result<Value, Failure> {
+    ) -> Result<(Value, ValueType), Failure> {
         let collation = self.collation;
         let bind = |_: Option<&Statement>, names: &Namespace| {
             binder::support_call(
@@ -264,7 +260,10 @@ impl Nest<'_> {
             })
             .await;
         self.sponsor = None;
-        Ok(outcome?.rows.into_value())
+        let outcome = outcome?;
+        let only = &outcome.columns().expect("a call is a query")[0];
+        let ty = ValueType::new(only.ty, only.modifier);
+        Ok((outcome.rows.into_value(), ty))
     }
 }
 

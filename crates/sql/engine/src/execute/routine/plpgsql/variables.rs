@@ -228,7 +228,8 @@ impl Interpreter<'_, '_> {
         if whole.catalog.is_some() {
             whole.value = whole.value_in(&Box::pin(self.nest.catalog()).await?)?;
         }
-        let (ty, modifiers) = (whole.ty.ty, whole.ty.field_modifiers.clone());
+        let ty = ValueType::new(whole.ty.ty, whole.ty.modifier);
+        let modifiers = whole.ty.field_modifiers.clone();
         let changed = Box::pin(self.with_part(*slot, whole, path, value)).await?;
         self.store(*slot, (changed, ty)).await?;
         self.keep_modifiers(*slot, modifiers);
@@ -283,7 +284,8 @@ impl Interpreter<'_, '_> {
                 );
                 values[place] = Box::pin(self.with_part(slot, part, rest, value)).await?;
                 let field = |(name, it): (_, ValueType)| Field { name, ty: it.ty };
-                Ok(Record::new(fields.into_iter().map(field).collect(), values)?.into())
+                let changed = Record::new(fields.into_iter().map(field).collect(), values)?;
+                self.check_changed(changed.into(), &whole.ty).await
             }
             [Part::Element(subscripts), rest @ ..] => {
                 let ValueType { ty, modifier, .. } = whole.ty;
@@ -311,17 +313,41 @@ impl Interpreter<'_, '_> {
                         Expr::Apply(Operation::Subscript, operands.clone()).evaluate_alone(&[])?
                     }
                 };
-                // A domain's checks are made when the whole is stored.
-                let part = Variable::new(
-                    old,
-                    ValueType::new(ty.scalar(), modifier.filter(|it| it.as_domain().is_none())),
-                );
+                let is_of_parts = self.is_of_elements(&whole.ty).await?;
+                let part = ValueType::new(ty.scalar(), modifier.filter(|_| is_of_parts));
+                let part = Variable::new(old, part);
                 operands.insert(
                     1,
                     Expr::Constant(Box::pin(self.with_part(slot, part, rest, value)).await?),
                 );
-                Ok(Expr::Apply(Operation::Store(ty), operands).evaluate_alone(&[])?)
+                let changed = Expr::Apply(Operation::Store(ty), operands).evaluate_alone(&[])?;
+                match is_of_parts {
+                    true => Ok(changed),
+                    false => self.check_changed(changed, &whole.ty).await,
+                }
             }
+        }
+    }
+
+    /// Whether the modifier of an array's type is that of each element, and no domain of the whole.
+    async fn is_of_elements(&self, array: &ValueType) -> Result<bool, Failure> {
+        if array.modifier.is_none_or(|it| it.as_domain().is_none()) {
+            return Ok(true);
+        }
+        let catalog = self.nest.catalog().await?;
+        let domain = catalog.domain_of(array.ty, array.modifier);
+        Ok(
+            self.nest.session_state.calls.rules() == catalog::Rules::Present
+                && domain.is_some_and(|it| it.1.ty != array.ty),
+        )
+    }
+
+    /// Holds a value of which a part has changed to its own domain. Version 6 does so only for a whole variable.
+    async fn check_changed(&mut self, value: Value, ty: &ValueType) -> Result<Value, Failure> {
+        let is_present = self.nest.session_state.calls.rules() == catalog::Rules::Present;
+        match is_present && ty.modifier.is_some_and(|it| it.as_domain().is_some()) {
+            true => self.nest.convert((value, ty.ty), ty).await,
+            false => Ok(value),
         }
     }
 

@@ -1,20 +1,35 @@
 # A cursor that has yet to read shows commits that followed its opening
 
-Status: mended for `DECLARE`
+Status: mended
 
-**Found by** a developer, while weighing retries beside a cursor.
+**Found by** a developer, while weighing retries beside a cursor. A tester of locks found what the first fix cost.
 
-**How it showed.** A transaction above READ COMMITTED declares a cursor. Another commits a change to its rows. The first takes a lock and reads some table, or updates a newer row, and then fetches.
-It was shown the change, where PostgreSQL shows the rows as of the `DECLARE`. All its reads were still of one snapshot. But the promise is that an open cursor keeps the snapshot from moving.
+**How it showed.** A transaction above READ COMMITTED opens a cursor. Another commits a change to its rows. The first takes a lock and reads some table, or updates a newer row, and then fetches.
+It was shown the change, where PostgreSQL shows the rows as of the opening. All its reads were still of one snapshot. But the promise is that an open cursor keeps the snapshot from moving.
 
 **Cause.** Only a read that was under way kept the snapshot, and a cursor begins to read at its first fetch. If it followed a lock, its fence took a timestamp only then, too.
 
-**Fix.** A declared cursor counts as a read under way until it is exhausted or closed, and its fence is dated as it opens (`Engine::open`).
+**Fix.**
 
-**What is left.** A cursor that a routine opens has not been changed. The same rule would serve it, at the price of a `40001` for each function that fetches one row and updates a busy one before its `CLOSE`.
-Nor has a portal, which begins to read as it opens, or a cursor that takes locks, whose reads must not be older than those.
+| option | verdict |
+|---|---|
+| Count an open cursor as a read under way | Built for `DECLARE`, and replaced. Any newer row of any table then gave `40001`. A function that fetches one row and updates a busy one would fail too |
+| Count the cursor's tables as read | Not built. Each move would scan them whole, and any writer of them would fail it. No plan tells what a stable function reads |
+| Let the cursor read at its own timestamp | Not built. The transaction would have two snapshots, and could lose an update |
+| **Check each of its reads against its opening** | Chosen (`coordinator/src/cursor.rs`). The check is where every read passes, so it covers each kind of cursor and each way in which a snapshot moves |
 
-**Test.** `default_level::a_cursor_shows_no_commit_that_followed_its_declaration`, and `./dev known-bugs cursor_snapshots`.
+A cursor takes a timestamp as it opens. If the snapshot has passed that, the shards compare the columns that a fetch has read at both times, and a difference is a conflict.
+They are asked under another id, since they pass over rows that the asker has written. A row that the cursor locks may have newer values at the default level, but may not be new.
+A portal's first `Execute`, and a routine's `FETCH` straight after its `OPEN`, count as part of the opening.
 
-**Cost.** While a declared cursor has rows left to give, a write that meets a newer row gets `40001`. Before, that was so only in the middle of a scan.
-A tester found that so does a read of changed rows after a lock: `a_read_after_a_lock_is_served_…` is expected to fail. The fix stays, since a wrong answer is worse.
+A cursor that takes no locks and awaits its first fetch is spared the conflict where it can be. If it names up to 64 keys, each move checks those. Otherwise a statement that only reads puts off a needless move. So the story above gives PostgreSQL's rows if the table that it reads is unchanged.
+At first every statement put it off, for every cursor. That was a wrong guess: locking cursors then met newer rows in the middle of their scans, and failed where 0.4.0 had not.
+
+882 combinations of query, level, rival's write and move were run on real processes, beside PostgreSQL 15 and 0.4.0. None shows a commit that followed the opening, other than in a locked row.
+None gets `40001` where 0.4.0 gave PostgreSQL's answer.
+
+**Test.** `cursor_snapshots` in `sim`'s `waits`, with the planted `show-a-cursor-later-commits`, and `./dev known-bugs cursor_snapshots`.
+
+**Cost.** Above READ COMMITTED, `DECLARE` and `OPEN` take a round trip to the oracle. Once the snapshot has passed the opening, each of the cursor's reads takes one more to its shards.
+A fetch gets `40001` if its rows changed between the opening and a move. As in any read refresh, a row that comes or goes in a scanned range counts though the filter would drop it.
+If definitions have changed, a statement after a lock first checks the whole of each table that a cursor has yet to begin on.

@@ -287,19 +287,13 @@ impl Engine {
         else {
             return Err(SqlError::internal("only a query can be a cursor").into());
         };
-        // One that takes locks must not read what is older than they are.
-        let keeps_snapshot =
-            matches!(plan.root, Root::Declare(..)) && !plan.plan_context.takes_explicit_locks;
-        if keeps_snapshot {
-            txn.reader().date_fence().await?;
-        }
-        let new_run = |txn: &Transaction| {
-            let mut run = Run::new(plan, parameters, txn);
-            run.keeps_snapshot = keeps_snapshot;
-            run
-        };
         let reading = (self.executor)
-            .start_reading((plan, query), new_run, session_state, txn)
+            .start_reading(
+                (plan, query),
+                |txn| Run::new(plan, parameters, txn),
+                session_state,
+                txn,
+            )
             .await?;
         Ok((reading, columns.clone()))
     }

@@ -143,6 +143,12 @@ impl Snapshot {
         Ok((stamp.timestamp > self.current()).then_some((fence, stamp)))
     }
 
+    /// The latest time that its reads can tell of. A fence that has no timestamp takes one now.
+    pub async fn newest_shown(&self, shared: &Shared) -> Result<Timestamp, TxnError> {
+        let ahead = self.fence_ahead(shared).await?;
+        Ok(ahead.map_or(self.current(), |(_, stamp)| stamp.timestamp))
+    }
+
     /// Makes one read by `read`, which is given the timestamp to make it at. `extent` notes what an
     /// outcome has told of, in these `columns`.
     pub async fn read_fenced<T>(
@@ -156,7 +162,11 @@ impl Snapshot {
             None => read(self.current()).await,
             Some(_) => Box::pin(self.read_behind_fence(shared, columns, read, &extent)).await?,
         };
-        self.note_columns(columns, |read_set| extent(outcome.as_ref().ok(), read_set));
+        let extent = |read_set: &mut ReadSet| extent(outcome.as_ref().ok(), read_set);
+        self.note_columns(columns, extent);
+        if let Ok(_) | Err(TxnError::Sql(_)) = outcome {
+            self.check_cursors_read(shared, columns, extent).await?;
+        }
         outcome
     }
 
@@ -185,7 +195,7 @@ impl Snapshot {
                 Err(error) => Err(error),
             }
         };
-        let moving = async { Ok(self.has_read_little() && move_to_fence().await?) };
+        let moving = async { Ok(self.had_better_move(stamp) && move_to_fence().await?) };
         let (outcome, has_moved) = try_join(reading, moving).await?;
         if !has_moved {
             let mut read_set = ColumnReadSet::default();
@@ -201,8 +211,13 @@ impl Snapshot {
         Ok(outcome)
     }
 
-    fn has_read_little(&self) -> bool {
+    /// Whether to try for a move that may prove needless: it is cheap, and no [cursor](crate::cursor) puts it off.
+    fn had_better_move(&self, to: Stamp) -> bool {
         let read_tracker = self.read_tracker.as_ref().expect("it has a fence").borrow();
+        let mut awaited = read_tracker.openings.awaited_before(to.timestamp);
+        if !self.takes_rows && awaited.next().is_some() {
+            return false;
+        }
         let by_column = read_tracker.sights.iter().flat_map(|it| it.read_set.each());
         let counts = by_column
             .chain([&read_tracker.read_set])
@@ -461,11 +476,6 @@ fn columns_judged(fate: &Fate) -> Option<(&Key, ColumnSet)> {
 }
 
 impl Reader {
-    /// Takes the timestamp of its fence now, which its first read would otherwise do.
-    pub async fn date_fence(&self) -> Result<(), TxnError> {
-        self.snapshot.fence_ahead(&self.shared).await.map(drop)
-    }
-
     /// A transaction that reads as of its fence, if definitions have changed between its snapshot and that.
     pub async fn in_epoch_of_fence(&self) -> Result<Option<Transaction>, TxnError> {
         let ahead = self.snapshot.fence_ahead(&self.shared).await?;

@@ -69,6 +69,7 @@ impl Reader {
     pub fn untracked(mut self) -> Self {
         self.snapshot.timestamp = self.snapshot();
         (self.snapshot.read_tracker, self.snapshot.fence) = (None, None);
+        self.snapshot.opening = None;
         self
     }
 
@@ -91,7 +92,15 @@ impl Reader {
                 keys.iter().for_each(|it| read_set.add_key(it))
             };
             let found = match self.snapshot.fence.is_some() && self.snapshot.holds_all(keys) {
-                true => read(self.snapshot()).await,
+                true => {
+                    let found = read(self.snapshot()).await;
+                    let extent = |read_set: &mut ReadSet| extent(None, read_set);
+                    (self
+                        .snapshot
+                        .check_cursors_read(&self.shared, columns, extent))
+                    .await?;
+                    found
+                }
                 false => {
                     (self
                         .snapshot

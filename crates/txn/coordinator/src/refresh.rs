@@ -19,6 +19,7 @@ use types::ColumnSet;
 use types::sequence::Run;
 
 use crate::commit::Reach;
+use crate::cursor::Openings;
 use crate::fence::{Fence, Sights};
 use crate::read_set::{ReadSet, add_table_tombstones};
 use crate::snapshot::Snapshot;
@@ -37,6 +38,7 @@ pub struct ReadTracker {
     /// The last numbers that it has drawn from each sequence.
     draws: Vec<(Counter, Run)>,
     pub reads: ReadCounts,
+    pub openings: Openings,
     /// Present at the default level.
     pub sights: Option<Sights>,
 }
@@ -72,6 +74,7 @@ impl ReadTracker {
             .flat_map(|it| it.read_set.to_reads(snapshot));
         by_column
             .chain(self.read_set.clone().into_reads(snapshot))
+            .chain(self.openings.to_reads(snapshot))
             .collect()
     }
 

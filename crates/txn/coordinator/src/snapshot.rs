@@ -16,6 +16,7 @@ use types::ColumnSet;
 
 use crate::column_read_set::ColumnReadSet;
 use crate::coordinator::Shared;
+use crate::cursor::Opening;
 use crate::early::{EarlyRow, Unproven};
 use crate::fence::Fence;
 use crate::holds::Held;
@@ -44,6 +45,10 @@ pub struct Snapshot {
     pub guarded_reads: Option<Rc<SharedCell<ReadSet>>>,
     /// What its reads must not be older than. Only one with a read set has any.
     pub fence: Option<Rc<Fence>>,
+    /// What its reads must not be newer than, if it is a cursor's.
+    pub opening: Option<Rc<Opening>>,
+    /// Whether its statement locks or changes the rows that it finds.
+    pub takes_rows: bool,
     /// Where its reads are noted a second time, for [`LockingReads`](crate::LockingReads).
     pub statement_read_set: Option<Rc<SharedCell<ColumnReadSet>>>,
     /// A speculative transaction has no timestamp to read at.
@@ -65,6 +70,8 @@ impl Snapshot {
             read_tracker: None,
             guarded_reads: None,
             fence: None,
+            opening: None,
+            takes_rows: false,
             statement_read_set: None,
             is_readable: true,
             unproven: Weak::new(),

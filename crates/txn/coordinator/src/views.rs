@@ -9,25 +9,13 @@ use std::rc::{Rc, Weak};
 use base::{SlotRange, TableId};
 use protocol::ReadViews;
 
-use crate::refresh::ReadUnderWay;
 use crate::shard_progress::ShardProgress;
 use crate::{OwnWrites, Reader, Transaction};
 
 /// Dropping its last clone closes the view. It must be dropped by any rollback to a savepoint set before it.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct ReadView {
-    _open: Option<Rc<View>>,
-    _under_way: Option<Rc<ReadUnderWay>>,
-}
-
-impl Reader {
-    /// Has its `view` keep others' later commits from it too, by keeping the snapshot from moving.
-    pub fn keep_snapshot(&self, view: Option<ReadView>) -> ReadView {
-        ReadView {
-            _under_way: self.snapshot.begin_read().map(Rc::new),
-            ..view.unwrap_or_default()
-        }
-    }
+    _open: Rc<View>,
 }
 
 struct View {
@@ -82,9 +70,6 @@ impl Transaction {
         let view = Rc::new(View { progress, tables });
         self.views.0.retain(|it| it.strong_count() > 0);
         self.views.0.push(Rc::downgrade(&view));
-        Some(ReadView {
-            _open: Some(view),
-            _under_way: None,
-        })
+        Some(ReadView { _open: view })
     }
 }

@@ -2,6 +2,7 @@
 
 mod busy_rows;
 mod change_order;
+mod cursor_snapshots;
 mod cursors;
 mod databases;
 mod default_level;

@@ -59,8 +59,6 @@ pub struct Run {
     pub(super) definer: Option<Oid>,
     /// The role that opened it, if it is a cursor's. That is who must be allowed to call its routines.
     pub(super) opener: Option<Oid>,
-    /// Whether the snapshot stays where it is for as long as this has more to read.
-    pub keeps_snapshot: bool,
     /// The role in force when it last called a routine, which may have taken another.
     pub(super) calling_role: Cell<Option<Oid>>,
     pub(super) fetcher: super::fetcher::Fetcher,
@@ -100,13 +98,12 @@ impl Run {
                 .map(Rc::downgrade)
                 .unwrap_or_default(),
             catalog: plan_context.catalog.clone(),
-            reader: txn.reader(),
+            reader: txn.reader().taking_rows(plan_context.takes_rows),
             plan_context: plan_context.clone(),
             parameters: parameters.clone(),
             callers_shifts: Vec::new(),
             definer: None,
             opener: None,
-            keeps_snapshot: false,
             calling_role: Cell::default(),
             fetcher: Default::default(),
             locking: Locking::of(plan_context, txn),
@@ -123,13 +120,9 @@ impl Run {
     }
 
     pub(super) fn keep_view(&self, txn: &mut Transaction) -> Option<coordinator::ReadView> {
-        let view = match self.plan_context.reentry.lends_snapshot {
+        match self.plan_context.reentry.lends_snapshot {
             true => txn.keep_whole_view(&self.reader),
             false => txn.keep_view(&self.reader, &self.plan_context.read),
-        };
-        match self.keeps_snapshot {
-            true => Some(self.reader.keep_snapshot(view)),
-            false => view,
         }
     }
 

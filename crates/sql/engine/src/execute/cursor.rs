@@ -4,14 +4,16 @@
 //! was opened, it simply asks the shards for none of the transaction's writes. Otherwise it keeps a
 //! [`ReadView`], for which the shards keep the versions that later writes replace. So no other
 //! statement reads its rows or takes its locks, and none that fails can harm it.
+//!
+//! Nor may it see what others commit meanwhile, which its [`Opening`] sees to.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use coordinator::{ReadView, Transaction};
-use planner::{Node, Plan};
-use types::row;
+use coordinator::{Awaited, Opening, ReadView, Transaction, TxnError};
+use planner::{Node, Operator, Plan};
+use types::{Value, row};
 
 use super::memory::Share;
 use super::routine::Unstarted;
@@ -21,12 +23,16 @@ use super::{Context, Executor, Row, Run, Stream};
 use crate::authorization::Planned;
 use crate::{Audience, Failure, RowSink, SessionState};
 
+/// Each move of the snapshot checks these.
+const MAX_AWAITED_KEYS: usize = 64;
+
 pub struct Reading {
     run: Run,
     permit: Rc<catalog::Permit>,
     rows: Rows,
     /// Kept while it has more to read.
     view: Option<ReadView>,
+    opening: Option<Rc<Opening>>,
 }
 
 struct Rows {
@@ -149,6 +155,19 @@ impl Reading {
         &self.run.plan_context
     }
 
+    /// Keeps from it all commits after the present. Otherwise its first fetch must follow at once.
+    pub async fn date_now(&self) -> Result<(), TxnError> {
+        match &self.opening {
+            Some(opening) => opening.date_now(&self.run.reader).await,
+            None => Ok(()),
+        }
+    }
+
+    /// For a first fetch that follows its opening at once. The two then read as one statement does.
+    pub(super) fn extend_opening(&self) {
+        self.opening.iter().for_each(|it| it.extend());
+    }
+
     /// `None` if the rest of its query has no effects, so that its rows need never be made again.
     pub(super) fn bookmark(&mut self) -> Option<Bookmark> {
         let (stream, plan_context) = (&mut self.rows.stream, &self.run.plan_context);
@@ -218,6 +237,7 @@ impl Executor {
             run.kept.watch = Some(session_state.watches.borrow_mut().start(tables));
         }
         let mut reading = Reading {
+            opening: opening_of(query, &mut run),
             view: run.keep_view(txn),
             rows: Rows::new(query, &mut run),
             permit: plan.permit.clone(),
@@ -237,6 +257,7 @@ impl Executor {
             permit,
             rows,
             view,
+            opening,
         }: &mut Reading,
         wanted: u64,
         (session_state, txn): (&SessionState, &mut Transaction),
@@ -261,6 +282,12 @@ impl Executor {
             Ok(sent)
         };
         let sent = cx.check_reads_after_locks(sending.await).await?;
+        if let Some(opening) = opening {
+            let plan = &run.plan_context;
+            let only_locks = plan.read.is_empty() && !plan.reentry.lends_snapshot;
+            let has_read_all = only_locks || rows.stream.has_ended();
+            opening.end_fetch(&run.reader, has_read_all).await?;
+        }
         cx.hold(&mut rows.share, rows.ahead_bytes + rows.streams_bytes.get())?;
         run.send_notices(sink);
         cx.give_stored(sink).await?;
@@ -342,6 +369,42 @@ impl Rows {
         self.ahead_bytes -= size_bytes(&rows);
         Ok(Some(rows))
     }
+}
+
+/// `None` if it needs none.
+fn opening_of(query: &Node, run: &mut Run) -> Option<Rc<Opening>> {
+    let plan = &run.plan_context;
+    let awaited = if plan.takes_rows || !plan.locked.is_empty() {
+        // An old snapshot would fail its locks.
+        Awaited::Nothing
+    } else if plan.reentry.lends_snapshot {
+        Awaited::Anything
+    } else if plan.read.is_empty() {
+        return None;
+    } else {
+        let keys = named_keys(query, &run.parameters).filter(|_| plan.subqueries.is_empty());
+        keys.unwrap_or_else(|| Awaited::Tables(plan.read.clone()))
+    };
+    run.reader.open_cursor(awaited)
+}
+
+/// Those of a query that reads one table, by keys that its parameters give.
+fn named_keys(mut query: &Node, parameters: &[Value]) -> Option<Awaited> {
+    while let Operator::Project(project) = &query.operator {
+        query = &project.input;
+    }
+    let Operator::Read(read) = &query.operator else {
+        return None;
+    };
+    let is_plain = read.hoisted.is_empty() && read.guard.is_none() && read.sides.is_empty();
+    if !is_plain || !read.access.names_whole_keys() {
+        return None;
+    }
+    // An error is for its fetch to raise.
+    let keys = read.access.keys(parameters).ok()?;
+    (1..=MAX_AWAITED_KEYS)
+        .contains(&keys.len())
+        .then(|| Awaited::Keys(keys.into(), read.selection.columns_read()))
 }
 
 fn size_bytes(rows: &[Row]) -> usize {

@@ -40,6 +40,12 @@ pub struct Cursor {
     _listing: Option<Rc<OpenCursor>>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FirstFetch {
+    AtOnce,
+    Later,
+}
+
 /// A cursor keeps the whole catalog that it was opened in, for any object that its rows may name.
 struct Definitions {
     catalog: Weak<Catalog>,
@@ -242,6 +248,7 @@ impl Session {
         &mut self,
         plan: Admitted,
         declare: Option<&Declare>,
+        first_fetch: FirstFetch,
     ) -> Result<Rc<Cursor>, Failure> {
         let transaction = self.transaction.as_mut().expect("it has a snapshot");
         let style = self.session_state.variables.style_name();
@@ -250,7 +257,11 @@ impl Session {
             .open(&plan, &self.session_state, transaction)
             .await?;
         let executor = self.engine.executor();
-        let rows = match declare.is_some_and(|declare| declare.is_held) {
+        let is_held = declare.is_some_and(|declare| declare.is_held);
+        if first_fetch == FirstFetch::Later && !is_held {
+            reading.date_now().await?;
+        }
+        let rows = match is_held {
             true => Unfetched::Held(
                 executor
                     .read_whole(reading, &self.session_state, transaction)

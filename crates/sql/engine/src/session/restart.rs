@@ -20,6 +20,7 @@ use planner::{Basis, Plan, Root};
 use types::time::Style;
 use types::{SqlError, Value, row};
 
+use super::cursors::FirstFetch;
 use super::restore::{StatementStart, Undo};
 use super::{Cursor, Session};
 use crate::engine::Admitted;
@@ -192,7 +193,7 @@ impl Session {
     ) -> Result<(Rc<Cursor>, u64), Failure> {
         self.ready_to_open(prepared).await?;
         let run = async |session: &mut Self, plan: Admitted, sink: &mut Holding<'_, S>| {
-            let cursor = session.open_plan(plan, None).await?;
+            let cursor = session.open_plan(plan, None, FirstFetch::AtOnce).await?;
             let count = (session.fetch(&cursor, Motion::Forward(wanted), sink)).await?;
             Ok((cursor, count))
         };
@@ -206,7 +207,7 @@ impl Session {
         declare: Option<&Declare>,
     ) -> Result<Rc<Cursor>, Failure> {
         let run = async |session: &mut Self, plan: Admitted, _: &mut Holding<'_, Nowhere>| {
-            session.open_plan(plan, declare).await
+            session.open_plan(plan, declare, FirstFetch::Later).await
         };
         (self.with_restarts(statement, parameters, &mut Nowhere, run)).await
     }

@@ -153,6 +153,10 @@ impl SessionState {
         if !txn.begin_statement() || executor.coordinator.likely_catalog() <= txn.catalog_epoch() {
             return Ok(());
         }
+        // A cursor could not give its rows from there. A statement that needs the move tries it itself.
+        if Box::pin(txn.has_outdated_cursor()).await? {
+            return Ok(());
+        }
         Box::pin(self.refresh_across_epochs(&executor.catalogs, txn)).await
     }
 

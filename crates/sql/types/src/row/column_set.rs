@@ -12,6 +12,8 @@ impl ColumnSet {
     /// For a reader that has learned only whether there is a row.
     pub const NONE: Self = Self(0);
     pub const ALL: Self = Self(u128::MAX);
+    /// Two sets that have all columns between them.
+    pub const HALVES: [Self; 2] = [Self(u128::MAX >> 64), Self(u128::MAX << 64)];
 
     pub fn insert(&mut self, column: usize) {
         self.0 |= Self::bit(column);

@@ -65,6 +65,8 @@ struct Nest<'a> {
     collation: Option<Collation>,
     /// Who must be allowed to call the routines in its statements, if not the current role.
     sponsor: Option<Oid>,
+    /// The cursor that it has opened, if it has evaluated only pure expressions since.
+    just_opened: Option<String>,
 }
 
 /// A value, and the type of the place where it is kept.
@@ -318,6 +320,7 @@ impl Context<'_> {
             may_commit: false,
             collation: None,
             sponsor: None,
+            just_opened: None,
         };
         let locks_before = self.session_state.calls.explicit_locks();
         let outcome = nest.invoke(invocation).await;

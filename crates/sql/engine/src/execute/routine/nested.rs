@@ -275,6 +275,7 @@ impl<'a> Nest<'a> {
         planned: Rc<Planned>,
         source: Source<'_>,
     ) -> Result<Outcome, Failure> {
+        self.just_opened = None;
         self.refuse_if_out_of_place(&planned, source.statement)?;
         if self.session_state.calls.are_confined() {
             super::confined::check_plan(&planned.plan)?;
@@ -533,11 +534,13 @@ impl<'a> Nest<'a> {
         let new_run = self.run_of(plan, parameters);
         let reading =
             (self.executor).start_reading((plan, query), new_run, self.session_state, self.txn);
+        let reading = Box::new(reading.await?);
+        reading.date_now().await?;
         Ok(Outcome {
             description: plan.description.clone(),
             rows: Rows::default(),
             tag: CommandTag::Select(0),
-            unread: Some(Box::new(reading.await?)),
+            unread: Some(reading),
         })
     }
 

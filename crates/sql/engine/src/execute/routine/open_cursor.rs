@@ -165,6 +165,7 @@ impl Nest<'_> {
         needed: impl FnOnce(i64) -> i64,
     ) -> Result<(), Failure> {
         let cursor = self.session_state.calls.cursor(name)?;
+        let is_just_opened = self.just_opened.take().is_some_and(|it| it == name);
         if cursor.borrow().unstarted.is_some() {
             self.catch_up().await?;
             let statement = cursor.borrow_mut().unstarted.take().expect("none has run");
@@ -182,6 +183,9 @@ impl Nest<'_> {
         let Some((mut reading, rows)) = cursor.borrow_mut().begin_read() else {
             return Ok(());
         };
+        if is_just_opened {
+            reading.extend_opening();
+        }
         let mut sink = self.collector();
         sink.rows = rows;
         let fetching = (self.executor).fetch(

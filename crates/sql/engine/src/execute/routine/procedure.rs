@@ -54,6 +54,7 @@ impl Executor {
             may_commit: session_state.calls.is_at_top_and_alone(),
             collation: None,
             sponsor: None,
+            just_opened: None,
         }
     }
 

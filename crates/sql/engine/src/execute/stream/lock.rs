@@ -299,6 +299,7 @@ async fn lock_keys(
     drop(txn);
     let mut written = written.map_err(|error| cx.failure_in(table, error))?;
     cx.note_explicit_lock();
+    cx.run.reader.check_locked(keys, &written).await?;
     // A join may bring a write to a row again. Its new values must not be worked out from the changed
     // row, and need not be worked out at all unless a routine could tell.
     let is_met_again = |key: &Key| is_for_write && cx.has_touched(key);

@@ -113,9 +113,10 @@ impl Interpreter<'_, '_> {
             .await?;
         }
         opened.opened_after = session_state.watches.borrow().last_savepoint;
-        Ok(session_state
-            .calls
-            .open_cursor(self.cursor_name(cursor)?, opened)?)
+        let name = self.cursor_name(cursor)?.to_owned();
+        session_state.calls.open_cursor(&name, opened)?;
+        self.nest.just_opened = Some(name);
+        Ok(())
     }
 
     async fn distance(&mut self, count: Option<&Sql>) -> Result<i64, Failure> {
@@ -146,6 +147,7 @@ impl Interpreter<'_, '_> {
         };
         let name = self.cursor_name(cursor)?.to_owned();
         if let Some(cursor) = self.client_cursor(&name)? {
+            self.nest.just_opened = None;
             return Box::pin(self.fetch_from_client(cursor, (direction, distance), targets)).await;
         }
         self.nest.read_cursor(&name, needed).await?;

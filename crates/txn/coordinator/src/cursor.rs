@@ -1,0 +1,250 @@
+//! Keeps from a cursor every commit that follows its opening.
+//!
+//! A cursor reads at its transaction's snapshot, which may [move](crate::refresh) while no read is under
+//! way. What it will read is not known ahead, so each read is checked as it is made:
+//!
+//! ```text
+//!  opening       snapshot
+//!     |-------------|--- A      A was the same at the opening:  the cursor gives it
+//!                               otherwise:  a conflict, since no one snapshot has both
+//! ```
+//!
+//! A cursor that awaits its first fetch is spared that conflict where it can be. If its keys are known,
+//! the snapshot moves only if those are unchanged. If not, a statement that only reads moves the snapshot
+//! only when it must.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::{Rc, Weak};
+
+use base::{Key, TableId, Timestamp, TxnId};
+use futures_util::future::{try_join, try_join_all};
+use protocol::{Reads, Refusal, Written};
+use types::ColumnSet;
+
+use crate::coordinator::Shared;
+use crate::read_set::ReadSet;
+use crate::snapshot::Snapshot;
+use crate::{Reader, Transaction, TxnError};
+
+/// When a cursor was opened, in a transaction above READ COMMITTED.
+pub struct Opening {
+    timestamp: Cell<Timestamp>,
+    /// False while opening and fetching are one step, which may read as a plain statement does.
+    is_dated: Cell<bool>,
+    /// Nothing after its first fetch.
+    awaited: RefCell<Awaited>,
+}
+
+/// What a cursor would rather read before the snapshot moves.
+#[derive(Clone, Default)]
+pub enum Awaited {
+    #[default]
+    Nothing,
+    Keys(Rc<[Key]>, ColumnSet),
+    Tables(Vec<TableId>),
+    /// Whatever its routines read.
+    Anything,
+}
+
+/// Those of one transaction's cursors.
+#[derive(Default)]
+pub struct Openings(Vec<Weak<Opening>>);
+
+impl Openings {
+    /// The awaited keys, which must be unchanged for the snapshot to move on from `snapshot`.
+    pub fn to_reads(&self, snapshot: Timestamp) -> impl Iterator<Item = Reads> {
+        let open = self.0.iter().filter_map(Weak::upgrade);
+        open.filter_map(move |opening| match &*opening.awaited.borrow() {
+            Awaited::Keys(keys, columns) if opening.is_dated.get() => Some(Reads {
+                snapshot: snapshot.max(opening.timestamp.get()),
+                keys: keys.to_vec(),
+                spans: Vec::new(),
+                columns: *columns,
+            }),
+            _ => None,
+        })
+    }
+
+    /// What the cursors from before `timestamp` await, if their keys are not known.
+    pub fn awaited_before(&self, timestamp: Timestamp) -> impl Iterator<Item = Awaited> {
+        let open = self.0.iter().filter_map(Weak::upgrade);
+        let older = open.filter(move |it| it.is_before(timestamp));
+        (older.map(|it| it.awaited.borrow().clone()))
+            .filter(|it| matches!(it, Awaited::Tables(_) | Awaited::Anything))
+    }
+}
+
+impl Opening {
+    fn is_before(&self, timestamp: Timestamp) -> bool {
+        self.is_dated.get() && self.timestamp.get() < timestamp
+    }
+
+    fn date(&self, timestamp: Timestamp) {
+        self.timestamp.update(|it| it.max(timestamp));
+        self.is_dated.set(true);
+    }
+
+    /// Dates it at the present. `reader` is the cursor's.
+    pub async fn date_now(&self, reader: &Reader) -> Result<(), TxnError> {
+        let shared = &reader.shared;
+        let now = async { Ok(shared.while_holding_locks(shared.oracle.now()).await?) };
+        let (now, newest) = try_join(now, reader.snapshot.newest_shown(shared)).await?;
+        self.date(newest.max(now.timestamp));
+        Ok(())
+    }
+
+    /// Makes the next fetch part of the opening, which nothing else may have followed.
+    pub fn extend(&self) {
+        self.is_dated.set(false);
+    }
+
+    /// Dates it, if this fetch was part of it.
+    pub async fn end_fetch(&self, reader: &Reader, has_read_all: bool) -> Result<(), TxnError> {
+        self.awaited.take();
+        match self.is_dated.get() {
+            true => {}
+            false if has_read_all => self.date(reader.snapshot()),
+            false => self.date(reader.snapshot.newest_shown(&reader.shared).await?),
+        }
+        Ok(())
+    }
+}
+
+impl Reader {
+    /// For a statement that locks or changes the rows that it finds. No cursor puts off a move for it.
+    #[must_use]
+    pub fn taking_rows(mut self, takes_rows: bool) -> Self {
+        self.snapshot.takes_rows = takes_rows;
+        self
+    }
+
+    /// Makes this the reader of a cursor. Gives `None` at READ COMMITTED, or if it is another
+    /// cursor's reader, whose date it then keeps.
+    pub fn open_cursor(&mut self, awaited: Awaited) -> Option<Rc<Opening>> {
+        let snapshot = &mut self.snapshot;
+        let read_tracker =
+            (snapshot.read_tracker.as_ref()).filter(|_| snapshot.opening.is_none())?;
+        let opening = Rc::new(Opening {
+            timestamp: snapshot.current().into(),
+            is_dated: false.into(),
+            awaited: awaited.into(),
+        });
+        let Openings(all) = &mut read_tracker.borrow_mut().openings;
+        all.retain(|it| it.strong_count() > 0);
+        all.push(Rc::downgrade(&opening));
+        snapshot.opening = Some(opening.clone());
+        Some(opening)
+    }
+
+    /// Fails if this is a cursor's reader, and the rows that it has just locked tell of a later commit.
+    /// At the default level a locked row may have newer values, as in PostgreSQL, but may not be new.
+    pub async fn check_locked(&self, keys: &[Key], written: &[Written]) -> Result<(), TxnError> {
+        let (snapshot, now) = (&self.snapshot, self.snapshot());
+        if !snapshot
+            .opening
+            .as_ref()
+            .is_some_and(|it| it.is_before(now))
+        {
+            return Ok(());
+        }
+        let is_default_level = snapshot.with_sights(|_| ()).is_some();
+        let columns = match is_default_level {
+            true => ColumnSet::NONE,
+            false => ColumnSet::ALL,
+        };
+        let counts = |it: &Written| match it {
+            Written::Locked(_) => true,
+            Written::Skipped => false,
+            _ => !is_default_level,
+        };
+        let locked = keys.iter().zip(written).filter(|(_, it)| counts(it));
+        let extent = |read_set: &mut ReadSet| locked.for_each(|(key, _)| read_set.add_key(key));
+        Box::pin(snapshot.check_since_opening(&self.shared, now, columns, extent)).await
+    }
+}
+
+impl Snapshot {
+    /// Fails if a cursor has just read what was otherwise at its opening.
+    pub async fn check_cursors_read(
+        &self,
+        shared: &Shared,
+        columns: ColumnSet,
+        extent: impl FnOnce(&mut ReadSet),
+    ) -> Result<(), TxnError> {
+        if self.opening.is_none() {
+            return Ok(());
+        }
+        Box::pin(async {
+            let read_at = self.newest_shown(shared).await?;
+            (self.check_since_opening(shared, read_at, columns, extent)).await
+        })
+        .await
+    }
+
+    async fn check_since_opening(
+        &self,
+        shared: &Shared,
+        read_at: Timestamp,
+        columns: ColumnSet,
+        extent: impl FnOnce(&mut ReadSet),
+    ) -> Result<(), TxnError> {
+        let Some(opening) = self.opening.as_ref().filter(|it| it.is_before(read_at)) else {
+            return Ok(());
+        };
+        let mut read_set = ReadSet::default();
+        extent(&mut read_set);
+        let Some(reads) = read_set.into_reads(opening.timestamp.get()) else {
+            return Ok(());
+        };
+        if base::planted!("show-a-cursor-later-commits") {
+            return Ok(());
+        }
+        // A shard passes over the rows that its asker has written, and those may have been newer.
+        let stranger = TxnId(read_at);
+        let checks = Vec::from_iter(exactly(columns).map(|columns| Reads {
+            columns,
+            ..reads.clone()
+        }));
+        let verify = |reads| shared.router.verify(stranger, reads, read_at);
+        let verdict = try_join_all(checks.iter().map(verify)).await;
+        self.check_generation(shared)?;
+        match verdict {
+            Ok(_) => Ok(()),
+            Err(Refusal::Conflict(key)) => Err(TxnError::Conflict(key)),
+            Err(refusal) => Err(refusal.into()),
+        }
+    }
+}
+
+/// Sets that add up to `columns`, and that a shard compares by value. Given all columns at once, it would
+/// object to any later version, even one that follows the read.
+fn exactly(columns: ColumnSet) -> impl Iterator<Item = ColumnSet> {
+    let sets = match columns == ColumnSet::ALL {
+        true => ColumnSet::HALVES.to_vec(),
+        false => vec![columns],
+    };
+    sets.into_iter()
+}
+
+impl Transaction {
+    /// Whether others may have changed what a cursor awaits.
+    pub async fn has_outdated_cursor(&self) -> Result<bool, TxnError> {
+        let Some(read_tracker) = &self.snapshot.read_tracker else {
+            return Ok(false);
+        };
+        let mut tables = BTreeSet::new();
+        for awaited in (read_tracker.borrow().openings).awaited_before(Timestamp(u64::MAX)) {
+            let Awaited::Tables(own) = awaited else {
+                return Ok(true);
+            };
+            tables.extend(own);
+        }
+        for table in tables {
+            if self.has_missed_changes_to(table).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

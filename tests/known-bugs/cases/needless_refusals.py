@@ -33,3 +33,31 @@ def what_postgresql_cannot_call_is_held_to_its_domain_too(db):
     )
     for block in "v pair := ARRAY(SELECT p FROM t)", "v b := (SELECT enum_first(b) FROM t LIMIT 1)":
         expect(sql.error(f"DO 'DECLARE {block}; BEGIN END'") == "23514", f"{block} has passed")
+
+
+@case("promise", coordinators=1)
+def an_upsert_finds_a_partial_index_by_a_parameter(db):
+    """journal/bugs/upsert-with-a-parameter-in-its-predicate.md."""
+    sql = db.session()
+    sql("CREATE TABLE t (id int, state text)", "CREATE UNIQUE INDEX ON t (id) WHERE state = 'open'")
+    sql.connection.execute("INSERT INTO t VALUES (1, 'open') ON CONFLICT (id) WHERE state = %s DO NOTHING", ["open"])
+
+
+@case("promise", coordinators=1)
+def a_child_that_is_saved_again_is_checked_after_an_earlier_deferred_trigger(db):
+    """journal/bugs/deferred-key-of-a-child-saved-again.md."""
+    error = db.session().error(
+        "CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE job (id int PRIMARY KEY)",
+        "CREATE TABLE child (parent int REFERENCES parent DEFERRABLE INITIALLY DEFERRED, n int)",
+        "CREATE FUNCTION adopt() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO parent VALUES (NEW.id); RETURN NULL; END'",
+        "CREATE CONSTRAINT TRIGGER adopt AFTER INSERT ON job DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION adopt()",
+        "BEGIN; INSERT INTO child VALUES (6, 0); INSERT INTO job VALUES (6); UPDATE child SET n = 1; COMMIT",
+    )
+    expect(error is None, f"the commit got {error}")
+
+
+@case("promise", coordinators=1)
+def an_index_on_a_subscript_of_jsonb_is_shown_as_one(db):
+    """journal/bugs/jsonb-subscript-is-shown-as-a-path.md."""
+    [(shown,)] = db.session()("CREATE TABLE t (j jsonb); CREATE INDEX i ON t ((j['k']))", "SELECT pg_get_indexdef('i'::regclass)")
+    expect("j['k'::text]" in shown, f"it is shown as {shown}")

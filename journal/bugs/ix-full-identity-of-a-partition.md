@@ -12,4 +12,7 @@ Status: mended
 
 **Cost.** None.
 
+**What that fix missed,** as a tester of connectors found. An update with no change log, as when its table is published beside its writer, still had no old row.
+And "has no old row" had stood for "keeps its key", so a swap of other unique values now ended a feed that lacks deletes. Both now ask the question that they mean (`changefeed/src/relation.rs`).
+
 **Test.** `a_partition_with_full_identity_…` in `tests/known-bugs/cases/feed_publications.py`.

@@ -207,3 +207,34 @@ def a_partition_with_full_identity_sends_its_old_rows_under_its_roots_name(db):
     run("UPDATE accounts SET balance = 70 WHERE id = 1", "DELETE FROM accounts")
     rows = [old for _, old, _ in feed(run)]
     expect(rows == [("1", "100"), ("1", "70")], f"the old rows were {rows}")
+
+
+FULL_LEAF = (
+    "CREATE TABLE accounts (id int PRIMARY KEY, balance int) PARTITION BY RANGE (id);"
+    "CREATE TABLE leaf PARTITION OF accounts DEFAULT; ALTER TABLE leaf REPLICA IDENTITY FULL; INSERT INTO accounts VALUES (1, 100), (2, 200)"
+)
+
+
+@case("wrong", control=False)
+def a_partition_with_full_identity_sends_its_old_rows_though_it_is_published_beside_a_writer(db):
+    """The write is in no change log."""
+    admin, payer = db.session(), db.session()
+    admin(FULL_LEAF, "CREATE PUBLICATION books WITH (publish_via_partition_root)")
+    open_feed(admin)
+    payer("BEGIN", "UPDATE accounts SET balance = 70 WHERE id = 1")
+    admin("ALTER PUBLICATION books ADD TABLE accounts")
+    payer("COMMIT")
+    edits = feed(admin)
+    expect(edits == [("U", ("1", "100"), ("1", "70"))], f"the feed has {edits}")
+
+
+@case("hang", control=False)
+def a_partition_with_full_identity_may_swap_unique_values_in_a_feed_without_deletes(db):
+    """No key changes."""
+    run = db.session()
+    run(FULL_LEAF, "ALTER TABLE leaf ADD UNIQUE (balance)")
+    run("CREATE PUBLICATION books FOR TABLE accounts WITH (publish_via_partition_root, publish = 'insert, update')")
+    open_feed(run)
+    run("UPDATE accounts SET balance = 300 - balance")
+    rows = sorted(new for _, _, new in feed(run))
+    expect(rows == [("1", "200"), ("2", "100")], f"the new rows were {rows}")

@@ -177,6 +177,7 @@ impl Relation {
     pub fn decode(&self, change: &Change) -> Result<Option<Edit>, SqlError> {
         let decode = |row: Option<&[u8]>| row.map(|it| self.stored.decode(it)).transpose();
         let needs_old = self.identity != ReplicaIdentity::Default
+            || self.gives_whole_old_rows()
             || !self.filters.is_empty()
             || !self.unique_positions.is_empty();
         match (change.before.as_deref(), decode(change.after.as_deref())?) {
@@ -306,15 +307,27 @@ impl Relation {
     /// Whether an update leaves alone the primary key, and any other that is the replica identity.
     pub fn keeps_key(&self, old: &[Value], new: &[Value]) -> bool {
         self.stored.key.iter().all(|at| old[*at] == new[*at])
-            && (self.identity == ReplicaIdentity::Full
-                || self.old_identity(Some(old), new).is_none())
+            && (self.identity == ReplicaIdentity::Full || !self.changes_identity(old, new))
+    }
+
+    fn changes_identity(&self, old: &[Value], new: &[Value]) -> bool {
+        (self.columns.iter())
+            .any(|it| it.is_key && !old[it.position].is_identical(&new[it.position]))
+    }
+
+    /// Whether a copy that has numbered its rows itself, in one of the `drawn` columns, may have keys that
+    /// the table has not. Only a lone key of a whole table is the same set of numbers in any order.
+    pub fn may_be_numbered_otherwise(&self, drawn: &[usize]) -> bool {
+        let key = self.stored_key();
+        let is_whole = self.filters.is_empty() && self.stored.partition.is_none();
+        key.iter().any(|at| drawn.contains(at)) && !(key.len() == 1 && is_whole)
     }
 
     /// How to name the rows of a copy that has yet to be told the values of these new columns.
     ///
-    /// One that has numbered its rows itself loses them when they are deleted by their new values. One that
-    /// has drawn other values at random would keep them. So if rows `are_deleted`, it is not told of
-    /// such a column, and stops if that is its key.
+    /// One that has given its rows the same set of numbers loses them when they are deleted by their new values.
+    /// One that has drawn other keys would keep them. So if rows `are_deleted`, it is not told of
+    /// such a column, and stops if that is in its key.
     pub fn before_drawing(&self, drawn: &[usize], are_deleted: bool) -> Self {
         self.is_announced.set(false);
         let mut relation = self.clone();
@@ -323,8 +336,10 @@ impl Relation {
             .iter()
             .any(|it| it.is_key && drawn.contains(&it.position))
         {
-            let is_counted =
-                |it: &Column| matches!(it.ty, Type::SmallInt | Type::Integer | Type::BigInt);
+            let is_counted = |it: &Column| {
+                matches!(it.ty, Type::SmallInt | Type::Integer | Type::BigInt)
+                    && !self.may_be_numbered_otherwise(&[it.position])
+            };
             relation
                 .columns
                 .retain(|it| !are_deleted || is_counted(it) || !drawn.contains(&it.position));
@@ -444,11 +459,7 @@ impl Relation {
 
     /// The old row of an update, if the consumer needs it to find the row.
     pub fn old_identity<'a>(&self, old: Option<&'a [Value]>, new: &[Value]) -> Option<&'a [Value]> {
-        let mut key = self.columns.iter().filter(|it| it.is_key);
-        old.filter(|old| {
-            self.gives_whole_old_rows()
-                || key.any(|it| !old[it.position].is_identical(&new[it.position]))
-        })
+        old.filter(|old| self.gives_whole_old_rows() || self.changes_identity(old, new))
     }
 }
 

@@ -222,6 +222,10 @@ impl Rewritten {
                 drawn.iter().for_each(|at| keyless[*at] = Value::Null);
                 (before, Some(keyless), Some(row))
             }
+            // It would overwrite some of a copy's rows with others that the copy then has twice.
+            (Replacing::ByUpdates, _, None) if before.may_be_numbered_otherwise(drawn) => {
+                return Ok(());
+            }
             (Replacing::ByUpdates, _, None) => (before, new.clone(), new),
             (Replacing::RowByRow(form), Part::Unconverted, old) => {
                 return Ok(self.give_own_update([old, new], *form, output)?);

@@ -85,7 +85,7 @@ pub use reader::Reader;
 pub use retry_point::RetryPoint;
 pub use scan::{Order, OwnWrites, Pages, Scan};
 pub use sequence::Counter;
-pub use session_locks::SessionLocks;
+pub use session_locks::{Holdings, SessionLocks};
 pub use snapshot::Isolation;
 pub use statement::Statement;
 pub use survey::TableStatistics;

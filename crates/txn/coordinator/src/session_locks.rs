@@ -33,6 +33,9 @@ const MAX_WATCHED: usize = 64;
 #[derive(Clone, Default)]
 pub struct SessionLocks(Rc<State>);
 
+/// How often a session held each lock, at some moment.
+pub struct Holdings(BTreeMap<(Key, Mode), u64>);
+
 #[derive(Default)]
 struct State {
     held: SharedCell<BTreeMap<(Key, Mode), Standing>>,
@@ -63,6 +66,20 @@ impl SessionLocks {
 
     pub fn count(&self) -> usize {
         self.0.held.borrow().len()
+    }
+
+    pub fn holdings(&self) -> Holdings {
+        let held = self.0.held.borrow();
+        Holdings(held.iter().map(|it| (it.0.clone(), it.1.count)).collect())
+    }
+
+    /// Each lock, as many times more as it is held now than `earlier`.
+    pub fn gained_since(&self, earlier: &Holdings) -> Vec<(Key, Mode)> {
+        let gains = self.holdings().0.into_iter().flat_map(|(lock, count)| {
+            let gain = count.saturating_sub(earlier.0.get(&lock).copied().unwrap_or(0));
+            std::iter::repeat_n(lock, gain as usize)
+        });
+        gains.collect()
     }
 
     /// The session's latest transaction, and then those that hold its advisory locks.

@@ -220,7 +220,9 @@ impl Session {
                 .check_room_to_keep(&self.session_state)?;
         }
         self.ready_to_open(prepared).await?;
-        (self.open_with_restarts((prepared, origin), parameters, declare)).await
+        let holdings = self.session_state.locks.holdings();
+        let outcome = (self.open_with_restarts((prepared, origin), parameters, declare)).await;
+        self.session_state.leave_no_lock(outcome, holdings).await
     }
 
     pub(super) async fn ready_to_open(&mut self, prepared: &Prepared) -> Result<(), Failure> {
@@ -369,6 +371,7 @@ impl Session {
             if self.has_transaction() {
                 self.session_state.effects.note(Effect::MovedHeldCursor);
             }
+            self.session_state.calls.client_cursors.settle(cursor);
         }
         let has_composites = cursor.columns.iter().any(|it| it.ty.scalar().is_row());
         if has_composites && cursor.definitions.is_none() {
@@ -376,8 +379,12 @@ impl Session {
         }
         let mut rows = cursor.take_rows()?;
         sink.columns(&cursor.columns);
-        let passed = self.read(&mut rows, to_pass, &mut Nowhere).await?;
-        let taken = self.read(&mut rows, to_take, sink).await?;
+        let holdings = self.session_state.locks.holdings();
+        let outcome = match self.read(&mut rows, to_pass, &mut Nowhere).await {
+            Ok(passed) => (self.read(&mut rows, to_take, sink).await).map(|it| (passed, it)),
+            Err(failure) => Err(failure),
+        };
+        let (passed, taken) = self.session_state.leave_no_lock(outcome, holdings).await?;
         cursor.rows.set(Some(rows));
         if to_take > 0 {
             cursor.position.update(|row| row + passed + taken);

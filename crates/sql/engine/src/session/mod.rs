@@ -383,12 +383,14 @@ impl Session {
         if let Some(tag) = (self.take_snapshot_for(statement, parameters, lookahead, sink)).await? {
             return Ok(tag);
         }
-        let tag = match self.isolation() {
+        let holdings = self.session_state.locks.holdings();
+        let outcome = match self.isolation() {
             Isolation::ReadCommitted => {
-                Box::pin(self.execute_with_restarts(statement, parameters, sink)).await?
+                Box::pin(self.execute_with_restarts(statement, parameters, sink)).await
             }
-            _ => Box::pin(self.execute_keeping_locks(statement, parameters, sink)).await?,
+            _ => Box::pin(self.execute_keeping_locks(statement, parameters, sink)).await,
         };
+        let tag = self.session_state.leave_no_lock(outcome, holdings).await?;
         if is_procedure && lookahead != Lookahead::Sync {
             Box::pin(self.take_over_from_procedure()).await?;
         }
@@ -456,7 +458,10 @@ impl Session {
     }
 
     /// Rolls back at once, after an error of which the client is being told.
-    pub fn fail(&mut self) {
+    pub fn fail(&mut self, error: &SqlError) {
+        if error.state == SqlState::SERIALIZATION_FAILURE {
+            self.session_state.calls.client_cursors.take_back_held();
+        }
         if self.state.savepoints.len() > 0 {
             return self.fail_to_savepoint();
         }
@@ -550,6 +555,7 @@ impl Session {
         self.session_state.note_commit(timestamp);
         self.session_state.move_slots().await;
         self.session_state.effects.clear();
+        self.session_state.calls.client_cursors.settle_held();
         Ok(())
     }
 

@@ -95,6 +95,7 @@ impl Session {
 
     /// The state for a savepoint that is about to be set.
     pub(super) fn save_for_savepoint(&mut self) -> Saved {
+        self.session_state.calls.client_cursors.settle_held();
         self.save(self.state.savepoints.len() + 1)
     }
 
@@ -297,6 +298,7 @@ impl SessionState {
             }
             Undo::Savepoint(saved) => {
                 self.calls.close_cursors_since(saved.number);
+                self.calls.client_cursors.settle_held();
                 self.replication.go_back_to(&saved.slots);
             }
             Undo::RetryTransaction(checkpoint, _) => {
@@ -305,6 +307,7 @@ impl SessionState {
             }
             Undo::Rollback => {
                 self.calls.close_cursors();
+                self.calls.client_cursors.settle_held();
                 self.replication.abandon();
             }
         }

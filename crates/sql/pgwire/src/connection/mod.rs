@@ -324,7 +324,7 @@ impl<'a> Connection<'a> {
             self.output.retract_tentative();
         }
         self.output.replies.report(Severity::Error, &error);
-        self.session.fail();
+        self.session.fail(&error);
         self.session.note_failure(&error);
         self.session.note_error(&error);
         self.progress.query = None;

@@ -1,7 +1,8 @@
 //! Lets routines fetch from the cursors that their client has declared, or has itself fetched from.
 //!
 //! Such a cursor goes only forward, and keeps no row that it has given. So while any statement may be
-//! retried, each use of one is logged with what would take it back.
+//! retried, each use of one is logged with what would take it back. A held cursor outlives a transaction
+//! that its client is told to run again, so the uses of those are logged for the whole transaction.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
@@ -52,10 +53,17 @@ struct Log {
 pub struct ClientCursors {
     named: RefCell<Vec<(String, Weak<dyn ClientCursor>)>>,
     log: RefCell<Weak<Log>>,
+    held_uses: Rc<HeldUses>,
 }
 
+/// Weak, since a client closes a cursor by dropping it.
+type HeldUses = RefCell<Vec<(Weak<dyn ClientCursor>, Reversal)>>;
+
 /// How far the log had got when a statement began. It is kept for as long as any of these is.
-pub struct LogPlace(Rc<Log>, usize);
+pub struct LogPlace {
+    log: (Rc<Log>, usize),
+    held_uses: (Rc<HeldUses>, usize),
+}
 
 impl ClientCursors {
     pub fn add(&self, name: &str, cursor: Weak<dyn ClientCursor>) {
@@ -77,7 +85,10 @@ impl ClientCursors {
         self.log.replace(Rc::downgrade(&log));
         let length = log.uses.borrow().len();
         log.last_start.set(length);
-        Some(LogPlace(log, length))
+        Some(LogPlace {
+            log: (log, length),
+            held_uses: (self.held_uses.clone(), self.held_uses.borrow().len()),
+        })
     }
 
     /// Whether a retry may go back to just where `cursor` now is, and not only to an earlier place.
@@ -89,38 +100,76 @@ impl ClientCursors {
     }
 
     pub(super) fn note(&self, cursor: Rc<dyn ClientCursor>, reversal: Reversal) {
-        if let Some(log) = self.log.borrow().upgrade() {
+        if cursor.has_outlasted_transaction() {
+            (self.held_uses.borrow_mut()).push((Rc::downgrade(&cursor), reversal));
+        } else if let Some(log) = self.log.borrow().upgrade() {
             log.uses.borrow_mut().push((cursor, reversal));
+        }
+    }
+
+    /// For a commit or a savepoint, since what those rows led to may now stand, and for a rollback, which
+    /// leaves a cursor where it is.
+    pub fn settle_held(&self) {
+        self.held_uses.take();
+    }
+
+    /// The client has moved this one itself, and goes on from what it has seen.
+    pub fn settle(&self, cursor: &dyn ClientCursor) {
+        (self.held_uses.borrow_mut()).retain(|it| !std::ptr::addr_eq(it.0.as_ptr(), cursor));
+    }
+
+    /// Puts back the rows that routines have taken from held cursors, and that are not settled.
+    pub fn take_back_held(&self) {
+        take_back_since(&self.held_uses, 0);
+    }
+}
+
+fn take_back_since(uses: &HeldUses, start: usize) {
+    let mut uses = uses.borrow_mut();
+    let start = start.min(uses.len());
+    for (cursor, reversal) in uses.drain(start..).rev() {
+        if let Some(cursor) = cursor.upgrade() {
+            reversal.apply_to(&*cursor);
+        }
+    }
+}
+
+impl Reversal {
+    /// A cursor whose fetch has failed stays unable to give rows.
+    fn apply_to(self, cursor: &dyn ClientCursor) {
+        match self {
+            Self::Close(loan) => cursor.take_back(loan),
+            Self::Fetch {
+                rows,
+                bookmark,
+                was_on_a_row,
+            } => {
+                if let Ok(mut loan) = cursor.lend() {
+                    loan.position -= rows.as_slice().len() as u64;
+                    loan.is_on_a_row = was_on_a_row;
+                    loan.rows.go_back(rows.into_iter().collect(), bookmark);
+                    cursor.take_back(loan);
+                }
+            }
+            Self::Impossible => {}
         }
     }
 }
 
 impl LogPlace {
     pub fn can_be_restored(&self) -> bool {
-        let log = self.0.uses.borrow();
-        !(log[self.1..].iter()).any(|it| matches!(it.1, Reversal::Impossible))
+        let (uses, held_uses) = (self.log.0.uses.borrow(), self.held_uses.0.borrow());
+        let of_held = held_uses.iter().skip(self.held_uses.1).map(|it| &it.1);
+        let mut reversals = uses[self.log.1..].iter().map(|it| &it.1).chain(of_held);
+        !reversals.any(|it| matches!(it, Reversal::Impossible))
     }
 
     pub fn restore(&self) {
-        self.0.last_start.set(self.1);
-        for (cursor, reversal) in self.0.uses.borrow_mut().drain(self.1..).rev() {
-            match (reversal, cursor.lend()) {
-                (Reversal::Close(loan), _) => cursor.take_back(loan),
-                (
-                    Reversal::Fetch {
-                        rows,
-                        bookmark,
-                        was_on_a_row,
-                    },
-                    Ok(mut loan),
-                ) => {
-                    loan.position -= rows.as_slice().len() as u64;
-                    loan.is_on_a_row = was_on_a_row;
-                    loan.rows.go_back(rows.into_iter().collect(), bookmark);
-                    cursor.take_back(loan);
-                }
-                _ => unreachable!("a statement is retried only if its fetches can be taken back"),
-            }
+        let (log, start) = &self.log;
+        log.last_start.set(*start);
+        for (cursor, reversal) in log.uses.borrow_mut().drain(*start..).rev() {
+            reversal.apply_to(&*cursor);
         }
+        take_back_since(&self.held_uses.0, self.held_uses.1);
     }
 }

@@ -61,6 +61,8 @@ struct Nest<'a> {
     sight: Option<(Reader, Rc<Catalog>)>,
     firing: Option<&'a Firing>,
     may_commit: bool,
+    /// Whether it or a caller is in a FOR over a write, whose later rows a COMMIT would store too soon.
+    is_looping_over_a_write: bool,
     /// As in [`RoutineCall`].
     collation: Option<Collation>,
     /// Who must be allowed to call the routines in its statements, if not the current role.
@@ -318,6 +320,7 @@ impl Context<'_> {
             sight: (!is_volatile).then(|| (reader(), self.run.catalog.clone())),
             firing,
             may_commit: false,
+            is_looping_over_a_write: false,
             collation: None,
             sponsor: None,
             just_opened: None,

@@ -52,6 +52,7 @@ impl Executor {
             sight: None,
             firing: None,
             may_commit: session_state.calls.is_at_top_and_alone(),
+            is_looping_over_a_write: false,
             collation: None,
             sponsor: None,
             just_opened: None,
@@ -106,6 +107,7 @@ impl Nest<'_> {
     pub(super) fn inner(&mut self) -> Nest<'_> {
         Nest {
             may_commit: self.may_commit,
+            is_looping_over_a_write: self.is_looping_over_a_write,
             ..self.executor.nest(self.session_state, self.txn)
         }
     }
@@ -181,6 +183,11 @@ impl Nest<'_> {
             };
             return Err(SqlError::new(SqlState::INVALID_TRANSACTION_TERMINATION, message).into());
         }
+        if self.is_looping_over_a_write {
+            let message =
+                "cannot perform transaction commands inside a cursor loop that is not read-only";
+            return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).into());
+        }
         let (executor, session_state) = (self.executor, self.session_state);
         if commits && session_state.deferred.borrow().has_checks() {
             executor.check_deferred(session_state, self.txn).await?;
@@ -204,6 +211,7 @@ impl Nest<'_> {
             session_state.restore(Undo::Rollback);
         }
         session_state.effects.note(Effect::EndedTransaction);
+        session_state.calls.client_cursors.settle_held();
         self.begin_transaction(chains).await
     }
 

@@ -81,6 +81,7 @@ impl Unstarted {
         let mut nest = Nest {
             firing: self.firing.as_ref(),
             may_commit: false,
+            is_looping_over_a_write: false,
             collation: self.environment.collation,
             ..executor.nest(session_state, txn)
         };

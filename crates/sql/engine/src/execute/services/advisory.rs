@@ -1,12 +1,12 @@
 //! Advisory locks: locks on keys that have no rows, spread over the shards like any others.
 
 use base::{Key, TableId};
-use coordinator::{Aim, Change, IfHeld, Lock, Mode, Transaction, Written};
-use types::{Advice, Advisory, Sharing, Value, key};
+use coordinator::{Aim, Change, Holdings, IfHeld, Lock, Mode, Transaction, Written};
+use types::{Advice, Advisory, Sharing, SqlState, Value, key};
 
 use crate::effects::Effect;
 use crate::execute::Context;
-use crate::{Failure, SessionState};
+use crate::{Cause, Failure, SessionState};
 
 /// About what one lock of a session takes at its coordinator.
 const LOCK_BYTES: usize = 2 << 10;
@@ -28,6 +28,23 @@ impl SessionState {
         }
         self.count_locks();
         Ok(())
+    }
+
+    /// A statement that gets `40001` leaves no trace, whichever of its routines took a lock. Its client
+    /// would take that again, and release it only once. A call that has committed is not to be run again.
+    pub(crate) async fn leave_no_lock<T>(
+        &self,
+        outcome: Result<T, Failure>,
+        earlier: Holdings,
+    ) -> Result<T, Failure> {
+        if let Err(failure) = &outcome
+            && failure.error.state == SqlState::SERIALIZATION_FAILURE
+            && failure.cause != Cause::Refused
+            && !self.effects.has_committed()
+        {
+            Box::pin(self.give_back_locks(self.locks.gained_since(&earlier))).await?;
+        }
+        outcome
     }
 
     fn count_locks(&self) {

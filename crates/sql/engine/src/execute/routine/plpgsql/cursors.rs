@@ -26,15 +26,15 @@ pub(super) fn columns_of(outcome: &Outcome) -> Result<&[ResultColumn], SqlError>
 }
 
 impl Interpreter<'_, '_> {
+    /// Also whether its statement is a write.
     pub(super) async fn read_bound_cursor(
         &mut self,
         cursor: Slot,
         arguments: &[Sql],
-    ) -> Result<Outcome, Failure> {
+    ) -> Result<(Outcome, bool), Failure> {
         self.give_arguments(cursor, arguments).await?;
         let bound = self.program.variables[cursor].cursor.as_ref();
-        self.run_sql(&bound.expect("it is bound").1, usize::MAX)
-            .await
+        self.read_static(&bound.expect("it is bound").1).await
     }
 
     async fn give_arguments(&mut self, cursor: Slot, arguments: &[Sql]) -> Result<(), Failure> {

@@ -3,11 +3,12 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use binder::ValueType;
-use parser::ast::plpgsql::{Loop, Over, Range, Sql, Target};
+use parser::ast::plpgsql::{Command, Loop, Over, Range, Sql, Target};
 use types::{Array, SqlError, SqlState, Type, Value};
 
 use super::{Flow, Interpreter, null_not_allowed};
 use crate::Failure;
+use crate::execute::routine::blind::Needed;
 use crate::execute::routine::convert::{Typed, mismatch};
 use crate::execute::routine::nested::Outcome;
 
@@ -29,25 +30,21 @@ impl<'i> Interpreter<'i, '_> {
             },
             Over::Range(range) => self.over_range(it, range).await?,
             Over::Rows(targets, command) => {
-                let outcome = self.query(command, usize::MAX).await?;
-                self.over_rows(it, targets, outcome).await?
+                let (outcome, writes) = self.read_all(command).await?;
+                self.over_result(it, targets, outcome, writes).await?
             }
             Over::Cursor {
                 row,
                 cursor,
                 arguments,
             } => {
-                let outcome = self.read_bound_cursor(*cursor, arguments).await?;
+                let (outcome, writes) = self.read_bound_cursor(*cursor, arguments).await?;
                 self.give(*row, Value::Null, Type::Record);
-                self.over_rows(
-                    it,
-                    &[Target {
-                        slot: *row,
-                        path: Vec::new(),
-                    }],
-                    outcome,
-                )
-                .await?
+                let target = Target {
+                    slot: *row,
+                    path: Vec::new(),
+                };
+                self.over_result(it, &[target], outcome, writes).await?
             }
             Over::Elements(targets, slice, array) => {
                 self.over_elements(it, targets, *slice, array).await?
@@ -102,6 +99,38 @@ impl<'i> Interpreter<'i, '_> {
             }
         }
         Ok((Flow::Next, (to - from) * sign >= 0))
+    }
+
+    /// Also whether the command is a write.
+    async fn read_all(&mut self, command: &Command) -> Result<(Outcome, bool), Failure> {
+        match command {
+            Command::Static(sql) => self.read_static(sql).await,
+            Command::Dynamic(text, arguments) => {
+                let dynamic = Box::pin(self.prepare_dynamic(text, arguments)).await?;
+                let outcome = Box::pin(self.run_dynamic(&dynamic, Needed::Now)).await?;
+                let writes = dynamic.statements().iter().any(|it| it.writes().is_some());
+                Ok((outcome, writes))
+            }
+        }
+    }
+
+    pub(super) async fn read_static(&mut self, sql: &Sql) -> Result<(Outcome, bool), Failure> {
+        let outcome = self.run_sql(sql, usize::MAX).await?;
+        Ok((outcome, sql.statement.writes().is_some()))
+    }
+
+    async fn over_result(
+        &mut self,
+        it: &'i Loop,
+        targets: &[Target],
+        outcome: Outcome,
+        is_of_a_write: bool,
+    ) -> Ending<'i> {
+        let outside = self.nest.is_looping_over_a_write;
+        self.nest.is_looping_over_a_write |= is_of_a_write;
+        let ending = self.over_rows(it, targets, outcome).await;
+        self.nest.is_looping_over_a_write = outside;
+        ending
     }
 
     async fn over_rows(

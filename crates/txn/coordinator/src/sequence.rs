@@ -118,7 +118,14 @@ impl Coordinator {
         }
         // A lease may lapse under a sound leader, and to draw again would then leave a gap.
         base::rare!("txn: a draw is confirmed after its lease");
-        let later = self.advance(counter, Motion::LockIncarnation, None).await?;
+        let motion = match self.0.router.cluster_version() >= ClusterVersion::V7
+            // After a recovery, a term may have had another leader.
+            && !self.0.oracle.is_superseded(recent.generation)
+        {
+            true => Motion::AskAfter(drawn.leader),
+            false => Motion::LockIncarnation,
+        };
+        let later = self.advance(counter, motion, None).await?;
         Ok((later.leader == drawn.leader).then_some(drawn))
     }
 

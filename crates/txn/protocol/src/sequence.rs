@@ -26,7 +26,7 @@ pub struct Advanced {
     pub run: Option<Run>,
     /// The answer stands if a timestamp that was issued after the call began is at most this.
     pub lease: Timestamp,
-    /// Who answered. The answer also stands if the same leader gives a later one that does.
+    /// Who answered. The answer also stands if a later one that does is given in the same name.
     pub leader: (ShardId, Term),
     pub receipt: Receipt,
 }
@@ -63,6 +63,9 @@ pub enum Motion {
     Jump(Position, Timestamp),
     /// Back over numbers that nobody has been shown.
     GiveBack(Receipt),
+    /// Moves nothing. If this earlier leader is known to have handed over, then it was never deposed,
+    /// and the answer is given in its name. From cluster version 7.
+    AskAfter((ShardId, Term)),
 }
 
 impl Verb for Advance {

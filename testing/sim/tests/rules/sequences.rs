@@ -6,7 +6,7 @@ use simhost::Fate;
 use types::Value;
 
 use crate::stage::{
-    Bank, LEASE, MILLISECOND, Passage, SECOND, Teller, divert, route_to, tell, tell_catching,
+    Bank, LEASE, MILLISECOND, Passage, SECOND, Teller, divert, route_to, tap, tell, tell_catching,
 };
 
 async fn integer(teller: &mut Teller, sql: &str) -> i64 {
@@ -87,6 +87,51 @@ fn a_handover_skips_no_number() {
         let (mut first, _, group) = open_sequence(bank).await;
         bank.hand_over(group).await;
         assert_eq!(draw(&mut first).await, 3);
+    });
+}
+
+#[test]
+fn a_handover_skips_no_number_that_a_late_timestamp_has_yet_to_confirm() {
+    tell_catching(&["forget-who-handed-over"], async |bank| {
+        let (mut first, mut second, group) = open_sequence(bank).await;
+        let (cluster, coordinator) = (&bank.cluster, &bank.cluster.coordinators[0]);
+        first.run("BEGIN").await.unwrap();
+        assert_eq!(draw(&mut first).await, 3);
+        // It keeps its spare timestamps, and waits for a fresh one.
+        coordinator.set_clock_rate(0);
+        let asks = [Method::Timestamps, Method::UnconfirmedTimestamps].map(Passage::Sent);
+        tap(cluster, coordinator, move |all| {
+            match all.iter().any(|it| asks.contains(it)) {
+                true => Fate::Hold,
+                false => Fate::Deliver,
+            }
+        });
+        let late = bank.stalled(20 * MILLISECOND, draw(&mut first)).await;
+        bank.hand_over(group).await;
+        assert_eq!(draw(&mut second).await, 5);
+        bank.sim.sleep(2 * LEASE).await;
+        cluster.network.release();
+        coordinator.set_clock_rate(100);
+        assert_eq!(late.await, 4);
+    });
+}
+
+#[test]
+fn a_successor_does_not_confirm_the_number_of_a_deposed_leader() {
+    tell_catching(&["answer-for-a-deposed-leader"], async |bank| {
+        let (mut first, mut second, group) = open_sequence(bank).await;
+        first.run("BEGIN").await.unwrap();
+        draw(&mut first).await;
+        let [stale, other] = [0, 1].map(|it| &bank.cluster.coordinators[it]);
+        stale.set_clock_rate(0);
+        bank.cluster.forbid_detours();
+        let old = bank.depose(group).await;
+        (bank.cluster.network).isolate(&old, [&**other]);
+        let newer = draw(&mut second).await;
+        let late = bank.stalled(20 * MILLISECOND, draw(&mut first)).await;
+        old.crash();
+        stale.set_clock_rate(100);
+        assert!(late.await > newer);
     });
 }
 

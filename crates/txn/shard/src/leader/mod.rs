@@ -55,7 +55,7 @@ use crate::gc::TicketCutoff;
 use crate::locks::participant::{Participant, Stage};
 use crate::locks::{Adder, Escrow, Locks, Want};
 use crate::machine::arrivals::Arrivals;
-use crate::machine::handover_state::HandoverState;
+use crate::machine::handover_state::{HandoverState, RetiredTerms};
 use crate::machine::{Changes, Command, Part};
 use crate::mvcc::bounds::Bounds;
 use crate::mvcc::part::PartId;
@@ -74,6 +74,7 @@ pub struct Leader {
     pub forced_recoveries: u32,
     pub leadership: Leadership,
     pub lease: Lease,
+    pub retired: RetiredTerms,
     /// No version of any of its rows is later than this.
     pub last_commit: Cell<Timestamp>,
     pub bounds: Cell<Bounds>,
@@ -118,6 +119,7 @@ impl Leader {
             forced_recoveries: state.forced_recoveries,
             leadership,
             lease: Lease::inherit(state.lease),
+            retired: state.retired.clone(),
             last_commit: state.last_commit.into(),
             bounds: state.bounds.into(),
             ticket_cutoff: TicketCutoff::at(state.ticket_cutoff),

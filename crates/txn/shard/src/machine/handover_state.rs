@@ -1,6 +1,6 @@
 //! What a leader holds only in memory, in a form that another leader can carry on with.
 
-use base::{Slot, TxnId};
+use base::{Slot, Term, TxnId};
 use serde::{Deserialize, Serialize};
 
 use super::arrivals::Arrivals;
@@ -33,5 +33,26 @@ impl HandoverState {
             participants,
             arrivals: arrivals.clone(),
         })
+    }
+}
+
+/// The latest terms that this replica has seen end in a handover. They are never saved: without one, a
+/// sequence may skip a number.
+///
+/// A leader answers nothing once it has proposed to retire. If that has committed, every later leader was
+/// elected with it in its log. So nobody had succeeded the leader when it gave any of its answers.
+#[derive(Clone, Default)]
+pub struct RetiredTerms(Vec<Term>);
+
+impl RetiredTerms {
+    const MAX_KEPT: usize = 16;
+
+    pub fn note(&mut self, term: Term) {
+        self.0.truncate(Self::MAX_KEPT - 1);
+        self.0.insert(0, term);
+    }
+
+    pub fn contains(&self, term: Term) -> bool {
+        self.0.contains(&term) && !base::planted!("forget-who-handed-over")
     }
 }

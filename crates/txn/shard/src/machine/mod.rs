@@ -33,7 +33,7 @@ use storage::{Batch, DiskError, Space, View};
 use types::Increment;
 
 use self::decisions::{home_of, store_decision};
-use self::handover_state::HandoverState;
+use self::handover_state::{HandoverState, RetiredTerms};
 use self::holding::{Holding, Step};
 pub use self::retained_rows::{RetainedRows, item_kept_for};
 use self::rollback::Rollback;
@@ -218,6 +218,7 @@ pub struct Replicated {
     /// The latest handover state, and the term that it ended once it is whole. It is never saved: without
     /// it transactions lose their locks, and no more.
     handover_state: (Vec<u8>, Option<Term>),
+    pub retired: RetiredTerms,
     /// What has come of a very wide command. Saves are put off while there is any.
     pieces: Vec<Vec<u8>>,
     /// How many pieces the store has.
@@ -279,6 +280,7 @@ impl Replicated {
             parts: HashMap::default(),
             stale: Vec::new(),
             handover_state: Default::default(),
+            retired: RetiredTerms::default(),
             pieces: Vec::new(),
             saved_pieces: 0,
             spills: Rc::default(),
@@ -430,6 +432,7 @@ impl Replicated {
                 handover_state_bytes,
             } => {
                 self.lease = served;
+                self.retired.note(term);
                 // A replica that started in the middle of a handover state has only its end.
                 self.handover_state.1 =
                     (self.handover_state.0.len() == handover_state_bytes).then_some(term);

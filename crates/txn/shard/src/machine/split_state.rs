@@ -55,6 +55,7 @@ impl Replicated {
             stale: _,
             retained_rows: _,
             handover_state: _,
+            retired: _,
             pieces: _,
             saved_pieces: _,
             // Their records are among the stored keys.

@@ -8,7 +8,8 @@
 //!
 //! A deposed leader may still have a reserve, and its numbers would be out of order. So the answer
 //! says how far the lease reaches, which the caller compares with a fresh timestamp, and a
-//! successor moves no sequence until that lease is over.
+//! successor moves no sequence until that lease is over. If the timestamp comes too late, the caller asks
+//! the present leader, which confirms its own answers and those of a leader that has handed over.
 //!
 //! No number is given until the oracle has recorded the row that covers it too. So a copy that has missed
 //! one is known to be behind, and [no recovery](crate::resolved::counters) takes a sequence back.
@@ -17,7 +18,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{ClusterVersion, Key, Signal, Timestamp, codec};
+use base::{ClusterVersion, Key, ShardId, Signal, Term, Timestamp, codec};
 use futures_lite::future::zip;
 use oracle::Draw;
 use protocol::{Advance, Advanced, Motion, Receipt, Refusal, Retrace, Retraced};
@@ -82,7 +83,7 @@ pub async fn advance(leader: Rc<Leader>, request: Advance) -> Result<Advanced, R
     let sequence = leader.open_sequence(&request.key, request.progression, recorded)?;
     let receipt = sequence.note_request(request.progression);
     let run = match request.motion {
-        Motion::LockIncarnation => None,
+        Motion::LockIncarnation | Motion::AskAfter(_) => None,
         Motion::Draw(wanted) => sequence.draw(&leader, request.progression, wanted),
         Motion::Jump(to, at) => {
             sequence.jump(&leader, to, at);
@@ -109,7 +110,7 @@ pub async fn advance(leader: Rc<Leader>, request: Advance) -> Result<Advanced, R
         position,
         run,
         lease: lease?,
-        leader: (leader.shard, leader.term()),
+        leader: leader.answers_as(request.motion),
         receipt,
     })
 }
@@ -143,6 +144,19 @@ impl Leader {
             if (has_moved || sequence.has_reserve()) && !base::planted!("leave-with-a-reserve") {
                 drop(self.log(&sequence.give_back_reserve(self)));
             }
+        }
+    }
+
+    fn answers_as(&self, motion: Motion) -> (ShardId, Term) {
+        match motion {
+            Motion::AskAfter((shard, term))
+                if shard == self.shard
+                    && (self.retired.contains(term)
+                        || base::planted!("answer-for-a-deposed-leader")) =>
+            {
+                (shard, term)
+            }
+            _ => (self.shard, self.term()),
         }
     }
 

@@ -9,13 +9,15 @@ from pathlib import Path
 from rig import case, expect
 from steps import must
 
-FOLDERS = Path(__file__).resolve().parents[2] / "formats" / "format-6.tar.xz"
+FOLDERS = Path(__file__).resolve().parents[2] / "formats"
+# The settings in which `formats/bodies.sql` was run.
+TOKYO = "SET datestyle = 'ISO, DMY'; SET timezone = 'Asia/Tokyo'"
 
 
-def before_finalize(db, *statements):
+def before_finalize(db, *statements, fixture="format-6"):
     """Puts the folders of 0.4.0 in the place of the cluster's own, and runs the statements there."""
     db.kill(*db.pids)
-    subprocess.run(["tar", "-xf", FOLDERS, "-C", db.folder.parent], check=True)
+    subprocess.run(["tar", "-xf", FOLDERS / f"{fixture}.tar.xz", "-C", db.folder.parent], check=True)
     db.folder = db.folder.parent / "cluster"
     must(db.start())
     os.environ.update(word.split("=", 1) for word in shlex.split(must(db.command("local", "env"))) if "=" in word)
@@ -87,3 +89,59 @@ def an_old_definition_keeps_its_choice_between_a_domain_and_another_type(db):
         found = session(step, "SELECT body(), * FROM old")
         expect(found == [("d int8 d float8 ",) * 2], found)
     expect(session("TABLE new") == [("float8 d ",)], "a new view does not choose as PostgreSQL does")
+
+
+def migrate_beside_bodies_from_tokyo(db, *, is_finalized):
+    before_finalize(db, "SELECT 1", fixture="bodies-6")
+    if is_finalized:
+        finalize(db)
+    app = db.session()
+    app(TOKYO)
+    for step, change in enumerate(
+        [
+            "ALTER TABLE accounts ADD source int; ALTER TABLE visits ADD source int",
+            "ALTER TABLE accounts RENAME opened TO since; ALTER TABLE visits RENAME at TO seen",
+            "ALTER TYPE mood RENAME VALUE 'glad' TO 'merry'",
+        ],
+        1,
+    ):
+        db.session()(change)
+        found = app("CALL pay(1, 2); CALL visit(1)", "SELECT balance, n FROM accounts JOIN visits USING (id) ORDER BY id")
+        expect(found == [(-5 * step, step), (5 * step, 0)], f"{found} after {change}")
+
+
+@case("wrong", coordinators=1, control=False)
+def a_migration_keeps_a_body_that_its_own_settings_cannot_read(db):
+    migrate_beside_bodies_from_tokyo(db, is_finalized=True)
+
+
+@case("wrong", coordinators=1, control=False)
+def a_migration_keeps_a_body_that_its_own_settings_cannot_read_before_finalize(db):
+    migrate_beside_bodies_from_tokyo(db, is_finalized=False)
+
+
+def load_bodies_from_tokyo(db):
+    before_finalize(db, "ALTER TABLE accounts ADD source int", fixture="bodies-6")
+    finalize(db)
+    db.session()("CREATE DATABASE loaded")
+    dump = must(subprocess.run(["pg_dump"], capture_output=True, text=True))
+    must(subprocess.run(["psql", "-Xq", "-v", "ON_ERROR_STOP=1", "loaded"], input=dump, capture_output=True, text=True))
+
+
+@case("wrong", coordinators=1, control=False)
+def a_dump_leaves_an_old_bodys_times_to_its_callers(db):
+    load_bodies_from_tokyo(db)
+    look = "SELECT due()::text, thrice('2027-04-02 05:00+09'), grouped(), clock() = now(), is_early('2027-04-01 05:00+09')"
+    for session in db.session(), db.session(dbname="loaded"):
+        found = session(look), session(TOKYO, look)
+        expect(found == ([("2027-01-02", "f f 10", 1, True, True)], [("2027-02-01", "f f 10", 1, True, False)]), found)
+        found = session("CALL pay(1, 2)", "SELECT sum(balance), dues()::text, thrice('2027-04-01 23:00+09') FROM accounts")
+        expect(found == [(0, "{2027-02-01,2027-02-13}", "t t 10")], found)
+        session("CALL visit(1)")
+
+
+@case("wrong", coordinators=1, control=False)
+def a_dump_leaves_a_time_in_an_old_bodys_row_literal_to_its_callers(db):
+    load_bodies_from_tokyo(db)
+    found = [it(TOKYO, "SELECT term_ends()::text")[0][0] for it in (db.session(), db.session(dbname="loaded"))]
+    expect(found == ["2027-02-01"] * 2, f"{found[0]} has become {found[1]}")

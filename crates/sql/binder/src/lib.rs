@@ -11,6 +11,7 @@
 //! This crate knows nothing of shards or transactions, and does no I/O.
 
 pub mod algebra;
+mod any_style;
 mod call;
 mod coerce;
 mod collation;

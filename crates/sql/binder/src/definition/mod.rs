@@ -51,6 +51,7 @@ pub use access_change::AccessChange;
 pub use alteration::{Alteration, Claim, Hold, names_of};
 pub use dependency::depended_on;
 pub(crate) use expression::columns_read;
+pub(crate) use expression::quote_literal;
 pub use work::{Plain, Work};
 
 use crate::Bound;

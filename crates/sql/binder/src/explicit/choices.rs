@@ -62,6 +62,8 @@ pub struct Choices {
     pub(super) needs_merged_columns: bool,
     /// The row type of each function in FROM that gives one, by its owner.
     pub(super) row_sources: BTreeMap<Site, Oid>,
+    /// Whether some `ON CONFLICT` matches no index, and so would fail as it runs.
+    pub(crate) lacks_an_arbiter: bool,
     /// The relations that are written.
     pub(super) targets: BTreeSet<Oid>,
     /// Whether the text is that of a routine which has had another name.

@@ -15,6 +15,7 @@
 
 mod choices;
 mod comparisons;
+mod open_times;
 mod revision;
 mod rivals;
 
@@ -26,9 +27,12 @@ use parser::ast::{Output, QueryBody, Statement};
 
 pub use choices::Choices;
 use comparisons::Unfolding;
+use open_times::with_open_times;
 use revision::Revision;
 pub use rivals::rivals;
 
+use crate::Bound;
+use crate::any_style::in_any_style;
 use crate::inputs::{Inference, Inputs};
 use crate::query::Views;
 use crate::routine::{inputs_of, with_bindings};
@@ -44,11 +48,27 @@ enum Owner<'a> {
     Routine(&'a Routine),
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Times {
+    AsWritten,
+    KeptOpen,
+}
+
 /// The [`catalog::Speller`].
 pub fn explicit(names: &Namespace, object: &Object) -> Option<Object> {
+    spell(names, object, Times::KeptOpen)
+}
+
+/// A speller for a text that goes back into the catalog as it is, and so needs no [`open_times`].
+pub fn explicit_names(names: &Namespace, object: &Object) -> Option<Object> {
+    spell(names, object, Times::AsWritten)
+}
+
+fn spell(names: &Namespace, object: &Object, times: Times) -> Option<Object> {
     match object {
         Object::View(view) => {
-            let (query, types) = Owner::View(view).explicit(&view.query, names)?;
+            let (query, types) =
+                Owner::View(view).explicit(&view.query, names, Times::AsWritten)?;
             let mut view = View::clone(view);
             view.query = query;
             view.types.extend(types);
@@ -60,7 +80,7 @@ pub fn explicit(names: &Namespace, object: &Object) -> Option<Object> {
                 None => with_bindings(routine, names).ok()?.routine,
             };
             let (new, types) =
-                Owner::Routine(&routine).explicit(routine.standard_text()?, names)?;
+                Owner::Routine(&routine).explicit(routine.standard_text()?, names, times)?;
             if let Body::Standard { text, bindings, .. } = &mut routine.body {
                 *text = new;
                 Rc::make_mut(bindings.as_mut()?).types.extend(types);
@@ -89,9 +109,19 @@ pub fn readings(
 
 impl Owner<'_> {
     /// With the types that the new text spells besides.
-    fn explicit(self, text: &str, names: &Namespace) -> Option<(String, Vec<ViewType>)> {
+    fn explicit(
+        self,
+        text: &str,
+        names: &Namespace,
+        times: Times,
+    ) -> Option<(String, Vec<ViewType>)> {
         let mut text = text.to_owned();
         let mut bound = self.bind(&text, names)?;
+        if times == Times::KeptOpen
+            && let Some(open) = with_open_times(self, &text, &bound.1, names)
+        {
+            (bound, text) = (self.bind(&open, names)?, open);
+        }
         for _ in 0..MAX_UNFOLDINGS {
             let unfolded = self.print(&text, &bound.0, &Unfolding::new(&bound.1, names));
             let Some((again, unfolded)) =
@@ -117,22 +147,35 @@ impl Owner<'_> {
             Self::View(_) => parser::parse_stored(text),
             Self::Routine(_) => parser::parse_standard_body(text),
         };
-        let (statements, mut choices) = (statements.ok()?, Some(Box::default()));
-        for statement in &statements {
+        let statements = statements.ok()?;
+        let choices = match self {
+            Self::View(_) => self.choices(&statements, names),
+            Self::Routine(_) => in_any_style(names, text, |it| self.choices(&statements, it)),
+        };
+        Some((statements, *choices.ok()??))
+    }
+
+    /// `None` for a routine that has no bindings.
+    fn choices(self, statements: &[Statement], names: &Namespace) -> Bound<Option<Box<Choices>>> {
+        let mut choices = Some(Box::default());
+        for statement in statements {
             let (mut inputs, views) = match self {
                 Self::View(it) => (
                     Inputs::new(&[], Inference::FirstUse),
                     Views::Expanding(it.clone()),
                 ),
-                Self::Routine(it) => (inputs_of(it), Views::Running(it.bindings()?.clone())),
+                Self::Routine(it) => match it.bindings() {
+                    Some(bindings) => (inputs_of(it), Views::Running(bindings.clone())),
+                    None => return Ok(None),
+                },
             };
             let mut scope = Scope::new(names, &mut inputs);
             scope.resolver.enter_view();
             (scope.views, scope.choices) = (views, choices);
-            crate::work(statement, &mut scope).ok()?;
+            crate::work(statement, &mut scope)?;
             choices = scope.choices;
         }
-        Some((statements, *choices?))
+        Ok(choices)
     }
 
     /// `None` if `reviser` changes nothing in the statements of `text`.

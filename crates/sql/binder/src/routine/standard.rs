@@ -12,6 +12,7 @@ use types::SqlError;
 use types::signature::Pattern;
 
 use super::{Environment, ValueType};
+use crate::any_style::in_any_style;
 use crate::inputs::Inputs;
 use crate::query::{Noted, Views, Wording};
 use crate::scope::Scope;
@@ -83,7 +84,8 @@ pub fn with_bindings(routine: &Routine, names: &Namespace) -> Bound<BoundBody> {
         ..on_path(names, search_path)
     };
     let made_with = [&mentions[..], &[routine.oid]].concat();
-    bind_body(routine, &names, Some(&made_with))
+    let text = routine.standard_text().unwrap_or_default();
+    in_any_style(&names, text, |it| bind_body(routine, it, Some(&made_with)))
 }
 
 /// Binds a standard body afresh, with each `*` spelled out if it can be. See [`Scope::made_with`].

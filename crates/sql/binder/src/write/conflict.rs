@@ -114,6 +114,9 @@ impl Scope<'_> {
         if arbiters.is_empty() && self.needs_arbiter() {
             return Err(no_arbiter());
         }
+        if let Some(choices) = &mut self.choices {
+            choices.lacks_an_arbiter |= arbiters.is_empty();
+        }
         Ok(arbiters)
     }
 
@@ -138,7 +141,7 @@ impl Scope<'_> {
     }
 }
 
-fn no_arbiter() -> SqlError {
+pub fn no_arbiter() -> SqlError {
     let message =
         "there is no unique or exclusion constraint matching the ON CONFLICT specification";
     SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message)

@@ -7,6 +7,8 @@ mod insert;
 mod merge;
 mod subject;
 
+pub(crate) use conflict::no_arbiter;
+
 use std::rc::Rc;
 
 use catalog::Table;

@@ -129,6 +129,11 @@ impl Zone {
         Self(Rules::Fixed(offset, None))
     }
 
+    /// Those of the IANA database.
+    pub fn all() -> impl Iterator<Item = Self> {
+        (DATABASE.available()).filter_map(|it| Self::named(it.as_str()).ok())
+    }
+
     pub fn is_utc(&self) -> bool {
         match &self.0 {
             Rules::Fixed(offset, _) => offset.0 == 0,

@@ -17,7 +17,9 @@ use pg_catalog::Mirror;
 use types::{SqlError, SqlState};
 
 use crate::Bound;
+use crate::any_style::in_any_style;
 use crate::definition::editor::Editor;
+use crate::explicit::explicit_names;
 use crate::routine::{bind_body, on_path, with_bindings};
 
 pub struct Unbound {
@@ -40,7 +42,7 @@ impl Editor<'_> {
         let routines = may_change_meanings(command).then(|| self.before().routines());
         let mut all = Vec::new();
         for stored in routines.into_iter().flatten().filter(is_unbound).cloned() {
-            // One that cannot be bound fails when it is called, and has no meaning to keep.
+            // One that no settings can bind fails whoever calls it, and has no meaning to keep.
             if let Ok(body) = with_bindings(&stored, self.given.names) {
                 let may_have_bindings = self.require_schemas_of(stored.owner, &body.needs).is_ok();
                 let bound = body.routine;
@@ -104,9 +106,11 @@ impl Editor<'_> {
         }
     }
 
-    /// A text that means, on the body's own path, what its bindings say.
+    /// A text that means, on the body's own path, what its bindings say. Its literals stay as they are.
     fn spelled(&self, routine: &Routine) -> Option<String> {
-        Mirror::new(self.names_of_body(routine)).standard_body(routine)
+        let mut names = self.names_of_body(routine);
+        Rc::make_mut(&mut names.catalog).speller = explicit_names;
+        Mirror::new(names).standard_body(routine)
     }
 
     fn respelled(&self, routine: &Routine) -> Option<Routine> {
@@ -114,7 +118,8 @@ impl Editor<'_> {
         if let Body::Standard { text, bindings, .. } = &mut respelled.body {
             (*text, *bindings) = (spelled, None);
         }
-        let bound = bind_body(&respelled, &self.names_of_body(routine), None).ok()?;
+        let (names, text) = (self.names_of_body(routine), respelled.standard_text()?);
+        let bound = in_any_style(&names, text, |it| bind_body(&respelled, it, None)).ok()?;
         Some(without_bindings(bound.routine))
     }
 }

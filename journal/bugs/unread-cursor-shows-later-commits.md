@@ -20,7 +20,7 @@ It was shown the change, where PostgreSQL shows the rows as of the opening. All 
 
 A cursor takes a timestamp as it opens. If the snapshot has passed that, the shards compare the columns that a fetch has read at both times, and a difference is a conflict.
 They are asked under another id, since they pass over rows that the asker has written. A row that the cursor locks may have newer values at the default level, but may not be new.
-A portal's first `Execute`, and a routine's `FETCH` straight after its `OPEN`, count as part of the opening. [A portal's `Bind` does not](bound-portal-shows-later-commits.md).
+A portal's first `Execute`, and a routine's `FETCH` straight after its `OPEN`, count as part of the opening. [A portal that is left waiting](bound-portal-shows-later-commits.md) is opened by its `Bind`, if it only reads.
 
 A cursor that takes no locks and awaits its first fetch is spared the conflict where it can be. If it names up to 64 keys, each move checks those. Otherwise a statement that only reads puts off a needless move. So the story above gives PostgreSQL's rows if the table that it reads is unchanged.
 At first every statement put it off, for every cursor. That was a wrong guess: locking cursors then met newer rows in the middle of their scans, and failed where 0.4.0 had not.

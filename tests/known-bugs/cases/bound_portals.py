@@ -61,12 +61,21 @@ class Wire:
         return self.values()
 
 
-@case("promise")
-def a_portal_shows_no_commit_that_followed_its_bind(db: Database) -> None:
+def execute_after_a_commit(db: Database, query: bytes, change: str) -> None:
     rival, reader, sync = db.session(1), Wire(db.addresses[0]), (b"S", b"")
     rival("CREATE TABLE t AS SELECT 0 n")
     reader.exchange((b"Q", b"BEGIN\0"))
-    reader.exchange((b"P", b"\0SELECT n FROM t\0\0\0"), (b"B", b"p\0\0" + bytes(6)), sync)
-    rival("UPDATE t SET n = 5")
+    reader.exchange((b"P", b"\0" + query + bytes(3)), (b"B", b"p\0\0" + bytes(6)), sync)
+    rival(change)
     values = reader.exchange((b"E", b"p\0" + bytes(4)), sync)
     expect(values == [b"0"], f"the portal gave {b', '.join(values).decode()}")
+
+
+@case("promise")
+def a_portal_shows_no_commit_that_followed_its_bind(db: Database) -> None:
+    execute_after_a_commit(db, b"SELECT n FROM t", "UPDATE t SET n = 5")
+
+
+@case("promise")
+def nor_does_a_locking_portal_show_a_new_row(db: Database) -> None:
+    execute_after_a_commit(db, b"SELECT n FROM t ORDER BY n FOR UPDATE", "INSERT INTO t VALUES (5)")

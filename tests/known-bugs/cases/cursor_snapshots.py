@@ -30,3 +30,15 @@ def a_read_after_a_lock_is_served_beside_a_cursor_on_another_table(db: Database)
     rival("UPDATE t SET n = 5")
     error = reader.error("SELECT pg_advisory_xact_lock(1)", QUERY)
     expect(error is None, f"the read got {error}")
+
+
+@case("promise")
+def an_open_cursor_keeps_the_snapshot_from_moving(db: Database) -> None:
+    """journal/bugs/open-cursor-lets-the-snapshot-move.md"""
+    reader, rival = db.session(0), db.session(1)
+    reader("CREATE TABLE t AS SELECT 0 n", "CREATE TABLE busy (id int PRIMARY KEY, n int)", "INSERT INTO busy VALUES (1, 0)")
+    reader("BEGIN", f"DECLARE c CURSOR FOR {QUERY}")
+    rival("UPDATE t SET n = 5", "UPDATE busy SET n = 5")
+    if reader.error("UPDATE busy SET n = n + 1 WHERE id = 1") != "40001":
+        error = reader.error("FETCH c")
+        expect(error is None, f"the fetch got {error}")

@@ -145,6 +145,51 @@ fn a_portal_shows_no_write_that_a_routine_made_after_its_bind() {
 }
 
 #[test]
+fn a_portal_shows_no_commit_that_followed_its_bind() {
+    let server = Server::shared();
+    let (mut client, mut rival) = (server.with_accounts("bound_early"), server.connect());
+    let sum = "SELECT sum(balance) FROM bound_early";
+    for level in ["", "READ COMMITTED", "REPEATABLE READ", "SERIALIZABLE"] {
+        let begin = match level {
+            "" => "BEGIN".to_owned(),
+            _ => format!("BEGIN ISOLATION LEVEL {level}"),
+        };
+        for (portal, row_limit) in [("p", 0), ("p", 5), ("", 0)] {
+            rival.run("UPDATE bound_early SET balance = 1");
+            client.run(&begin);
+            client.parse("", sum).bind(portal, "", &[]).sync().replies();
+            rival.run("UPDATE bound_early SET balance = 2");
+            let replies = client.execute(portal, row_limit).sync().replies();
+            assert_eq!(replies, "(3), SELECT 1, in block", "{begin}, {portal:?}");
+            client.run("COMMIT");
+        }
+    }
+    client.parse("", sum).bind("", "", &[]).flush().send();
+    assert_eq!([client.reply(), client.reply()], ["parsed", "bound"]);
+    rival.run("UPDATE bound_early SET balance = 3");
+    let replies = client.execute("", 0).sync().replies();
+    assert_eq!(replies, "(6), SELECT 1, idle");
+}
+
+#[test]
+fn a_portal_that_is_never_executed_has_no_effect() {
+    let server = Server::shared();
+    let (mut client, mut rival) = (server.with_accounts("unrun"), server.connect());
+    client.run("CREATE SEQUENCE unrun_ids");
+    for query in [
+        "SELECT nextval('unrun_ids') FROM unrun",
+        "SELECT nextval('unrun_ids') FROM unrun LIMIT 3 FOR UPDATE",
+    ] {
+        client.run("BEGIN ISOLATION LEVEL READ COMMITTED");
+        client.parse("", query).bind("p", "", &[]).sync().replies();
+        rival.run("SELECT FROM unrun FOR UPDATE NOWAIT");
+        client.run("COMMIT");
+    }
+    let first = client.query("SELECT nextval('unrun_ids')");
+    assert_eq!(first, "[nextval], (1), SELECT 1, idle");
+}
+
+#[test]
 fn a_routines_cursor_is_a_portal() {
     let server = Server::shared();
     let mut client = server.with_accounts("reported");

@@ -5,7 +5,7 @@
 use std::rc::Rc;
 
 use engine::ast::{CursorStatement, Motion, Statement};
-use engine::{CommandTag, Cursor, Origin};
+use engine::{Block, CommandTag, Cursor, Origin};
 use types::{SqlError, SqlState};
 
 use super::Connection;
@@ -121,7 +121,34 @@ impl Connection<'_> {
         Ok(())
     }
 
-    /// A portal must show no write that comes after its Bind. Binding takes no snapshot, so each query
+    /// Whether the client may hear that this portal is bound, and only then send its Execute.
+    pub(super) fn is_left_waiting(&mut self, name: &str) -> bool {
+        let batch = &self.progress.batch;
+        if batch.executes(name) {
+            return false;
+        }
+        match batch.tags().last() {
+            // An implicit transaction ends there, and its portals with it.
+            Some(b'S' | b'Q') => self.session.block() == Block::Explicit,
+            // Some drivers send a Flush after each message, and do not wait on it.
+            _ => !(self.input.peek_batch(0)).is_some_and(|next| next.executes(name)),
+        }
+    }
+
+    /// Makes a cursor of a query's portal, so that it shows no commit that follows its Bind.
+    pub(super) async fn start_at_bind(&mut self, name: &str) -> Result<(), Error> {
+        let stage = self.progress.portals.get(name)?.stage.clone();
+        let Some(call) = unstarted_query(&stage) else {
+            return Ok(());
+        };
+        self.session.note_begun(call.prepared, call.origin);
+        let cursor = self.open(call).await?;
+        (self.session).note_ended(call.prepared, CommandTag::Select(0));
+        self.progress.portals.advance(name, Stage::Open(cursor));
+        Ok(())
+    }
+
+    /// A portal must show no write that comes after its Bind. Most Binds take no snapshot, so each query
     /// that is waiting is started first, and is then shielded as a cursor. `running` is the portal of
     /// what is about to run. Even a query or a fetch may write, by a function.
     pub(super) async fn start_other_queries(&mut self, running: Option<&str>) -> Result<(), Error> {

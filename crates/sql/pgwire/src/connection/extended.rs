@@ -72,6 +72,9 @@ impl Connection<'_> {
             self.progress.portals.close(bind.portal);
             return Err(self.session.note_refusal(&statement, error).into());
         }
+        if statement.only_reads && self.is_left_waiting(bind.portal) {
+            Box::pin(self.start_at_bind(bind.portal)).await?;
+        }
         self.output.replies.bare(Bare::BindComplete);
         Ok(())
     }

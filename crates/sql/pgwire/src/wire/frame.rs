@@ -74,12 +74,23 @@ impl Batch {
 
     /// The tag of each message that is left.
     pub fn tags(&self) -> impl Iterator<Item = u8> {
+        self.messages().map(|(tag, _)| tag)
+    }
+
+    /// Whether one of those is an Execute of this portal.
+    pub fn executes(&self, portal: &str) -> bool {
+        let is_named = |body: &[u8]| matches!(body.strip_prefix(portal.as_bytes()), Some([0, ..]));
+        (self.messages()).any(|(tag, body)| tag == b'E' && is_named(body))
+    }
+
+    fn messages(&self) -> impl Iterator<Item = (u8, &[u8])> {
         let mut frames = &self.frames[..];
         std::iter::from_fn(move || {
             let tag = frames.try_get_u8().ok()?;
             let length = frames.get_u32() as usize;
-            frames.advance(length - size_of::<u32>());
-            Some(tag)
+            let body;
+            (body, frames) = frames.split_at(length - size_of::<u32>());
+            Some((tag, body))
         })
     }
 }

@@ -208,8 +208,12 @@ pub struct TermSearch {
 
 /// One of two ways to the same rows, the first of which is open only to some parameters.
 pub struct Choice {
-    /// Reads no columns. It may compare the query's constants with an index's that are of other
-    /// types, so one that cannot be worked out does not hold.
+    /// Unless this holds, nothing more is evaluated, and the way is `otherwise`.
+    pub guard: Option<Expr>,
+    /// All that `condition` needs of routines, services and subqueries. Their errors are the statement's.
+    pub hoisted: Vec<Binding>,
+    /// Is pure, and reads no columns. It may compare the query's constants with an index's that are
+    /// of other types, so one that cannot be worked out does not hold.
     pub condition: Expr,
     pub then: Node,
     pub otherwise: Node,
@@ -471,7 +475,9 @@ impl Operator {
             Self::Read(it) => values(&it.hoisted).chain(&it.guard).collect(),
             Self::Shuffle(it) => values(&it.hoisted).collect(),
             Self::Fetch(it) => values(&it.hoisted).collect(),
-            Self::Choice(it) => vec![&it.condition],
+            Self::Choice(it) => (values(&it.hoisted).chain(&it.guard))
+                .chain([&it.condition])
+                .collect(),
             Self::Inverted(it) => it.searches.iter().flat_map(|it| &it.operands).collect(),
             Self::Probe(it) => it.key.iter().chain(&it.values).collect(),
             Self::System(it) => it.key.iter().collect(),

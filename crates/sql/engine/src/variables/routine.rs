@@ -8,11 +8,16 @@ use types::SqlError;
 
 use super::{Moment, Values, Variables, table};
 
-/// The values around a routine. After an error it is simply dropped, since a rollback follows.
-pub struct Outside {
+/// Keeps a routine's role and settings in force. Dropping it ends them, however the routine has ended.
+#[must_use]
+pub struct Inside<'a> {
+    variables: &'a Variables,
+    settings: &'a [(String, String)],
     lasting: Rc<Values>,
     before: Rc<Values>,
-    entered: Rc<Values>,
+    /// Absent until all of its clauses have been accepted.
+    entered: Option<Rc<Values>>,
+    has_left: bool,
 }
 
 impl Values {
@@ -30,14 +35,22 @@ impl Variables {
         self.current.borrow().clauses_hash
     }
 
-    pub fn enter_routine(
-        &self,
+    pub fn enter_routine<'a>(
+        &'a self,
         definer: Option<&Role>,
-        settings: &[(String, String)],
-    ) -> Result<Outside, SqlError> {
-        let before = self.current.borrow().clone();
+        settings: &'a [(String, String)],
+    ) -> Result<Inside<'a>, SqlError> {
+        let [_, lasting, before] = self.versions();
+        let mut inside = Inside {
+            variables: self,
+            settings,
+            lasting,
+            before,
+            entered: None,
+            has_left: false,
+        };
         if let Some(role) = definer {
-            let actor = before.actor.acting_as(role.oid);
+            let actor = inside.before.actor.acting_as(role.oid);
             Rc::make_mut(&mut self.current.borrow_mut())
                 .act_as(actor, Some(role.name.as_str().into()))?;
         }
@@ -50,37 +63,47 @@ impl Variables {
             }
         }
         let [_, lasting, entered] = self.versions();
-        Ok(Outside {
-            lasting,
-            before,
-            entered,
-        })
+        (inside.lasting, inside.entered) = (lasting, Some(entered));
+        Ok(inside)
+    }
+}
+
+impl Inside<'_> {
+    /// As dropping it, but fails if what the routine has set cannot be kept.
+    pub fn leave(mut self) -> Result<(), SqlError> {
+        self.end()
+    }
+
+    fn end(&mut self) -> Result<(), SqlError> {
+        self.has_left = true;
+        let inner = self.variables.current.replace(self.before.clone());
+        if (self.entered.as_ref()).is_some_and(|it| !Rc::ptr_eq(it, &inner)) {
+            self.variables.current.replace(self.outlasting(inner)?);
+        }
+        Ok(())
     }
 
     /// As in PostgreSQL, a plain SET inside the routine outlasts it, even if it has a clause for that variable.
-    pub fn leave_routine(
-        &self,
-        Outside {
-            lasting,
-            before,
-            entered,
-        }: Outside,
-        settings: &[(String, String)],
-    ) -> Result<(), SqlError> {
-        let (mut current, now_lasting) = (self.current.borrow_mut(), self.lasting.borrow());
-        if Rc::ptr_eq(&current, &entered) {
-            *current = before;
-            return Ok(());
-        }
-        let values = Rc::make_mut(&mut current);
-        for name in settings.iter().map(|it| it.0.as_str()) {
+    fn outlasting(&self, mut inner: Rc<Values>) -> Result<Rc<Values>, SqlError> {
+        let (before, now_lasting) = (&self.before, self.variables.lasting.borrow());
+        let values = Rc::make_mut(&mut inner);
+        for name in self.settings.iter().map(|it| it.0.as_str()) {
             let [then, now] =
-                [&lasting, &*now_lasting].map(|it| it.texts.get(name).map(Rc::as_ptr));
-            let source = if then == now { &before } else { &*now_lasting };
+                [&self.lasting, &*now_lasting].map(|it| it.texts.get(name).map(Rc::as_ptr));
+            let source = if then == now { before } else { &*now_lasting };
             let default = table::find(name).map_or("", |it| it.default);
             values.set(name, source.texts.get(name).map_or(default, |it| it))?;
         }
         values.clauses_hash = before.clauses_hash;
-        values.act_as(before.actor, before.definer.clone())
+        values.act_as(before.actor, before.definer.clone())?;
+        Ok(inner)
+    }
+}
+
+impl Drop for Inside<'_> {
+    fn drop(&mut self) {
+        if !self.has_left {
+            let _is_as_before = self.end();
+        }
     }
 }

@@ -75,11 +75,12 @@ impl Planner {
             otherwise: otherwise.clone(),
         };
         let mut built = self.built(inverted, fetch.layout.clone(), estimate);
-        if let Some(proviso) = all_of(provisos) {
+        // Only this tests the guards that call something.
+        if !provisos.is_empty() || !task.guards.iter().all(Expr::is_pure) {
+            let proviso = all_of(provisos).unwrap_or(Expr::Constant(true.into()));
             let choice = Choice {
-                condition: fill_slots(&proviso, &task.hoisted),
-                then: built.node,
-                otherwise,
+                guard: all_of(task.guards.clone()),
+                ..task.choice(proviso, built.node, otherwise)
             };
             built = self.built(choice, fetch.layout, estimate);
         }
@@ -113,10 +114,13 @@ impl Planner {
             )],
             ..Demand::of_columns(task.scan.key().into_iter().collect())
         };
-        // Statistics say nothing of terms.
+        // Statistics say nothing of terms. Lists are read side by side, so they must call nothing:
+        // one would see the role and the settings of another's routine, or drop it half done.
         self.read(
             &Task {
                 rows: None,
+                hoisted: Vec::new(),
+                guards: Vec::from_iter(task.guards.iter().filter(|it| it.is_pure()).cloned()),
                 ..task.clone()
             },
             &store,
@@ -153,7 +157,7 @@ fn searches(task: &Task<'_>, index: &Index) -> Option<(Vec<TermSearch>, Vec<Expr
             }
         }
     }
-    (!searches.is_empty()).then_some((searches, provisos))
+    (!searches.is_empty() && provisos.iter().all(Expr::is_pure)).then_some((searches, provisos))
 }
 
 /// A condition as a test of its one operand that reads columns, and its other operands.

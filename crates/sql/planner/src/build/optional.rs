@@ -44,6 +44,8 @@ impl Planner {
         );
         let (estimate, otherwise) = (then.estimate, self.scan(scan, demand));
         let choice = Choice {
+            guard: None,
+            hoisted: Vec::new(),
             condition,
             then: self.arrange(then, &layout).node,
             otherwise: self.arrange(otherwise, &layout).node,

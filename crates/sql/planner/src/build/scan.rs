@@ -15,7 +15,7 @@ use crate::expr::{
     Id, all_of, columns_of, conjuncts, disjuncts, fill_slots, fixed_column, place, suits_any_row,
 };
 use crate::tree::{Ordered, Scan, Shaped, Tree};
-use crate::{Access, Binding, Choice, Fetch, Planner, Purpose, Read};
+use crate::{Access, Binding, Choice, Fetch, Node, Planner, Purpose, Read};
 
 /// An OR with more arms than this is not read arm by arm.
 const MAX_ARMS: usize = 16;
@@ -32,6 +32,22 @@ pub(super) struct Task<'a> {
     pub guards: Vec<Expr>,
     /// Conditions that call immutable routines. They are met later, but an index may serve them too.
     pub calling: Vec<Expr>,
+}
+
+impl Task<'_> {
+    /// The way is `then` if `proviso` holds, which must be pure. As in a read, nothing is called
+    /// for it unless the guards hold.
+    pub fn choice(&self, proviso: Expr, then: Node, otherwise: Node) -> Choice {
+        let is_needed = |it: &&Binding| fill_slots(&proviso, std::slice::from_ref(it)) != proviso;
+        let hoisted = Vec::from_iter(self.hoisted.iter().filter(is_needed).cloned());
+        Choice {
+            guard: all_of(self.guards.clone()).filter(|_| !hoisted.is_empty()),
+            hoisted,
+            condition: proviso,
+            then,
+            otherwise,
+        }
+    }
 }
 
 /// Rows or entries, as they are stored.
@@ -181,17 +197,15 @@ impl Planner {
         );
         conditional.retain(|(it, proviso)| {
             it.estimate.price(need) < to_beat
+                && proviso.is_pure()
                 && self.facts.truth(&fill_slots(proviso, &task.hoisted)) != Some(false)
         });
         conditional
             .sort_by(|(a, _), (b, _)| b.estimate.price(need).total_cmp(&a.estimate.price(need)));
         for (built, proviso) in conditional {
             let estimate = built.estimate;
-            let choice = Choice {
-                condition: fill_slots(&proviso, &task.hoisted),
-                then: self.arrange(built, &layout).node,
-                otherwise: self.arrange(best, &layout).node,
-            };
+            let then = self.arrange(built, &layout).node;
+            let choice = task.choice(proviso, then, self.arrange(best, &layout).node);
             best = self.built(choice, layout.clone(), estimate);
         }
         inverted

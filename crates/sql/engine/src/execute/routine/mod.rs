@@ -388,10 +388,10 @@ impl Nest<'_> {
             for (name, _) in settings {
                 catalog::Setting::check_setter(name, setter.is_superuser())?;
             }
-            let outside = variables.enter_routine(role.transpose()?.map(|it| &**it), settings)?;
+            let inside = variables.enter_routine(role.transpose()?.map(|it| &**it), settings)?;
             self.may_commit = false;
             let rows = self.run_body(&compiled, invocation).await?;
-            variables.leave_routine(outside, settings)?;
+            inside.leave()?;
             self.txn.set_lock_timeout(variables.timeouts().lock);
             Ok(rows)
         }

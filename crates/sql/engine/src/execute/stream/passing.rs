@@ -27,19 +27,34 @@ impl Choosing {
     }
 }
 
+/// Whether the first way may be taken. Only a pure expression's error is passed over, since any
+/// other may have left something half done.
+async fn is_open(
+    cx: &Context<'_>,
+    choice: &Choice,
+    parameters: &Parameters,
+) -> Result<bool, Failure> {
+    if let Some(guard) = &choice.guard
+        && !cx.holds(guard, parameters).await?
+    {
+        return Ok(false);
+    }
+    let parameters = cx.bind(&choice.hoisted, parameters).await?;
+    match cx.holds(&choice.condition, &parameters).await {
+        Err(failure) if failure.cause == Cause::Refused && choice.condition.is_pure() => Ok(false),
+        outcome => outcome,
+    }
+}
+
 #[async_trait(?Send)]
 impl Source for Choosing {
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
         let (choice, parameters) = (&self.choice, &self.parameters);
         let chosen = match &mut self.chosen {
             Some(chosen) => chosen,
-            none => none.insert(match cx.holds(&choice.condition, parameters).await {
-                Ok(true) => Stream::open(&choice.then, parameters),
-                Ok(false) => Stream::open(&choice.otherwise, parameters),
-                Err(failure) if failure.cause == Cause::Refused => {
-                    Stream::open(&choice.otherwise, parameters)
-                }
-                Err(failure) => return Err(failure),
+            none => none.insert(match is_open(cx, choice, parameters).await? {
+                true => Stream::open(&choice.then, parameters),
+                false => Stream::open(&choice.otherwise, parameters),
             }),
         };
         chosen.take(cx, wanted).await

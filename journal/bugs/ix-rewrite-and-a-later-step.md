@@ -28,7 +28,7 @@ To leave refused columns out of a row was rejected too, since Debezium would pas
 | stops | 41 | 41 | 37 | 21 |
 | is wrong | 89 | 25 | 15 | 10 |
 
-Each of those copies that is right against PostgreSQL was then right. [A later fix](keyless-copy-misses-a-write.md) is not counted here. The 10 that are wrong have no key, and filled or generated a column themselves, so that no change finds their rows. They are wrong against PostgreSQL too, and none was right against 0.4.0.
+Each of those copies that is right against PostgreSQL was then right. The 10 that are wrong have no key, and filled or generated a column themselves, so that no change finds their rows. They are wrong against PostgreSQL too, and none was right against 0.4.0.
 Of the 21 that stop, 19 were right against 0.4.0. Most stop at a write's own row, which breaks a rule until a second write. PostgreSQL's copy stops there too, and no stream that has each write avoids it.
 
 **Still open.** Each stops a subscriber that has run the later step, and changes nothing there.

@@ -1,6 +1,6 @@
 # A new serial key doubled a subscriber's rows
 
-Status: mended, in that the subscriber stops, as it did with 0.4.0
+Status: mended, in that the subscriber stops, as it did with 0.4.0. Open for a lone key on a copy that has rows from elsewhere
 
 **Found by** a tester of connectors.
 
@@ -13,8 +13,11 @@ A feed without deletes likewise overwrote some of such a copy's rows with others
 A feed without deletes only fills a plain copy's nulls, so a copy that has numbered its rows keeps them, as with PostgreSQL.
 
 **Still open.** That copy stops, and nothing but `TRUNCATE` could name its rows. That was rejected: a key such as `(tenant, id)` is what a copy of several sources has, and it would lose the others' rows in silence.
-A copy with no key that has drawn a unique serial stops too, at a duplicate. One with a lone serial key and rows from elsewhere has other numbers than its source, which the source cannot know.
+A copy with no key that has drawn a unique serial stops too, at a duplicate.
+
+A copy with a lone serial key and rows from elsewhere has other numbers than its source, which the source cannot know. With 5 rows of its own it lost all 5, and had 45 for its source's 40, in silence. With 0.4.0 it stopped, and with PostgreSQL it keeps its rows.
+No fix was tried. Leaving the column out here too would stop every copy that runs its source's `ADD id bigserial PRIMARY KEY`.
 
 **Cost.** A copy that happened to number its rows in the source's order now stops as well.
 
-**Test.** `tests/known-bugs/cases/feed_new_keys.py`. `a_copy_may_number_its_rows_for_a_composite_key` is expected to fail.
+**Test.** `tests/known-bugs/cases/feed_new_keys.py`. `a_copy_may_number_its_rows_for_a_composite_key` and `a_lone_serial_key_spares_the_rows_that_a_copy_has_from_elsewhere` are expected to fail.

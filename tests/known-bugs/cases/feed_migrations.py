@@ -287,11 +287,3 @@ def a_keyless_copy_that_ran_the_using_is_given_drawn_values(db):
         copy(spelled([CENTS, "ALTER TABLE T ADD token uuid"], "t"))
         source(spelled([f"{CENTS}, ADD token uuid DEFAULT gen_random_uuid()"], "t"))
         expect_alike(source, copy, "TABLE t ORDER BY token")
-
-
-@case("wrong", control=False)
-def a_written_row_gets_a_column_that_is_generated_once_afterwards(db):
-    """The copy no longer generates it when the write arrives."""
-    add, drop = "ALTER TABLE T ADD g bigint GENERATED ALWAYS AS (amount * 2) STORED", "ALTER TABLE T ALTER g DROP EXPRESSION"
-    writes = "INSERT INTO T VALUES (50, 50, 50)", "UPDATE T SET amount = 9, id = id + 10 WHERE id > 4", "DELETE FROM T WHERE id = 3"
-    migrate(db, *([KEYED, write, *between, add, drop] for write in writes for between in [[], [CENTS]]), skips="^INSERT|^UPDATE|^DELETE")

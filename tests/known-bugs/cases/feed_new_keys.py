@@ -66,3 +66,17 @@ def a_copy_with_a_unique_index_of_its_own_follows_a_shift_of_keys(db):
         copy("ALTER TABLE t ADD UNIQUE (code)", spelled([NEXT_ID], "t", has_using=False))
         source(spelled([NEXT_ID], "t"))
         expect_alike(source, copy, "TABLE t ORDER BY 1", seconds=4)
+
+
+@case("wrong")
+def a_lone_serial_key_spares_the_rows_that_a_copy_has_from_elsewhere(db):
+    """Open: the copy has numbered those too, and the source's numbers are taken to name the source's rows."""
+    with subscribed(db, PAYMENTS, "SELECT") as (source, copy):
+        copy("INSERT INTO payments SELECT -n, 9, 100 FROM generate_series(1, 5) n")
+        source(ROWS)
+        expect_alike(source, copy, "SELECT")
+        for side in copy, source:
+            side(REKEY.format("id"))
+        expect_alike(source, copy, "SELECT")
+        [(own, others)] = copy("SELECT count(*) FILTER (WHERE ref < 0), count(*) FILTER (WHERE ref > 0) FROM payments")
+        expect((own, others) == (5, 40), f"the copy has {own} of its own 5 rows, and {others} for its source's 40")

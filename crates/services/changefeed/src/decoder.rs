@@ -158,7 +158,7 @@ impl<'a> Decoder<'a> {
         output.begin(
             commit,
             crate::lsn::xid(commit, log.number),
-            log.max_changes() + 2 * edits + 1,
+            log.records + 2 * edits + 1,
         );
         if let Some(redefinition) = redefinition {
             Box::pin(redefinition.give(&self.source, history, output)).await?;

@@ -67,33 +67,6 @@ pub enum Record {
         table: Oid,
     },
     Early(Early),
-    Conversion(Conversion),
-}
-
-/// What a rewrite makes of a copy's rows. It is logged if its transaction has written the table before.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Conversion {
-    pub table: Oid,
-    /// For each old column, its value in the rows that were stored before it was added.
-    pub missing: Vec<Value>,
-    pub columns: Vec<ConvertedColumn>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ConvertedColumn {
-    pub value: Formula,
-    /// What a copy that leaves out the `USING` has instead, if it can do that.
-    pub cast: Option<Formula>,
-    /// Whether the value is the old one but for its type, so that a copy reads the one as the other.
-    pub is_only_cast: bool,
-}
-
-/// Makes a value of an old row.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Formula {
-    /// `None` if it needs a session.
-    pub expr: Option<Expr>,
-    pub reads: Vec<usize>,
 }
 
 /// Says that the account of `series` repeats that of `original`, in an order that suits a new unique index.
@@ -182,7 +155,6 @@ impl Record {
             | Self::Rewrites { .. }
             | Self::Unlogged { .. }
             | Self::Early(_)
-            | Self::Conversion(_)
             | Self::Retyping(_) => None,
         }
     }
@@ -313,24 +285,6 @@ mod tests {
             (Record::Unlogged { table }, b"\x09\x07"),
         ];
         assert_stored_as(pinned);
-    }
-
-    #[test]
-    fn a_conversion_keeps_its_bytes() {
-        let column = ConvertedColumn {
-            value: Formula {
-                expr: None,
-                reads: vec![2],
-            },
-            cast: None,
-            is_only_cast: true,
-        };
-        let conversion = Record::Conversion(Conversion {
-            table: Oid(7),
-            missing: vec![Value::Null],
-            columns: vec![column],
-        });
-        assert_stored_as([(conversion, &b"\x0b\x07\x01\0\x01\0\x01\x02\0\x01"[..])]);
     }
 
     #[test]

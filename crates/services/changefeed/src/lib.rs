@@ -18,10 +18,8 @@
 //! This crate knows nothing of sockets or sessions, nor how a catalog is stored.
 
 mod advance;
-mod altered;
 mod audience;
 mod command;
-mod converted;
 mod decoder;
 mod feed;
 mod format;
@@ -52,9 +50,7 @@ pub use advance::Advance;
 pub use audience::{Audience, Telling};
 pub use command::{Command, SnapshotAction, fuzz};
 pub use feed::{Feed, History, RowPages};
-pub use format::{
-    Conversion, ConvertedColumn, Early, Formula, OldRows, Part, Record, Retyping, TruncateOptions,
-};
+pub use format::{Early, OldRows, Part, Record, Retyping, TruncateOptions};
 pub use lease::Lease;
 pub use options::{Given, Options, Plugin};
 pub use output::{Chunk, Message};

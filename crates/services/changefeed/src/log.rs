@@ -1,7 +1,7 @@
 //! One commit's change log, as it is known once it has been read through.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use base::{HashMap, Key, TableId};
 use bytes::Bytes;
@@ -9,7 +9,7 @@ use catalog::Oid;
 use changes::Change;
 use types::SqlError;
 
-use crate::format::{Conversion, Early, Record, RecordReader, Retyping, damaged};
+use crate::format::{Early, Record, RecordReader, Retyping, damaged};
 use crate::series::Series;
 
 #[derive(Default)]
@@ -28,8 +28,6 @@ pub struct Log {
     /// Each series that is to be given early, after the number of the record that it precedes.
     pub early: BTreeSet<(u64, TableId)>,
     pub retypings: Vec<Retyping>,
-    /// Those that have yet to be replayed, each with what was written after it.
-    pub conversions: VecDeque<(Conversion, Series)>,
     tables: BTreeSet<Oid>,
     reader: RecordReader,
     room_bytes: usize,
@@ -74,15 +72,7 @@ impl Log {
                     .add_account(self.records),
                 Record::Early(early) => self.add_early(early)?,
                 Record::Retyping(it) => self.retypings.push(it.clone()),
-                Record::Conversion(it) => {
-                    (self.conversions).push_back((it.clone(), Series::new(it.table, self.records)))
-                }
                 _ => {}
-            }
-            for (_, later) in &mut self.conversions {
-                if record.changed_tables().contains(&later.table) {
-                    later.add_write(self.records, &record)?;
-                }
             }
             for series in self.series.values_mut() {
                 series.add(self.records, &record)?;
@@ -123,14 +113,6 @@ impl Log {
             series: BTreeMap::from([(name, series)]),
             retypings: self.retypings.clone(),
             ..Self::default()
-        }
-    }
-
-    /// How many changes a feed may make of it.
-    pub fn max_changes(&self) -> u64 {
-        match self.conversions.is_empty() {
-            true => self.records,
-            false => 2 * self.records,
         }
     }
 

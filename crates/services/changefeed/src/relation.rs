@@ -1,7 +1,6 @@
 //! How one table's rows are published: under which name, with which columns, and which of its changes.
 
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use base::Timestamp;
@@ -357,11 +356,11 @@ impl Relation {
         has_new_key: bool,
     ) -> Self {
         // A later column is given only to find rows by. Its first value may break a later constraint.
-        let (key, is_full) = (last.stored_key(), last.identity == ReplicaIdentity::Full);
+        let key = last.stored_key();
         let column = |late: &Column| {
             let own = self.columns.iter().find(|it| it.position == late.position);
             let finds_rows = late.position >= self.stored.columns.len()
-                && (is_full || key.is_empty() || key.contains(&late.position));
+                && (key.is_empty() || key.contains(&late.position));
             let was_generated = (self.stored.columns.get(late.position))
                 .is_some_and(|it| matches!(it.source, Source::Generated(_)));
             let is_late = is_known(late.position) && (own.is_some() || was_generated || finds_rows);
@@ -400,25 +399,6 @@ impl Relation {
             is_announced: Cell::default(),
             ..self.clone()
         }
-    }
-
-    /// This with the types that `last` has at these `positions`, and with those of them that it lacks.
-    pub fn with_columns_of(&self, last: &Self, positions: &BTreeSet<usize>) -> Self {
-        let mut relation = self.clone();
-        for late in (last.columns.iter()).filter(|it| positions.contains(&it.position)) {
-            let columns = &mut relation.columns;
-            match columns.iter_mut().find(|it| it.position == late.position) {
-                Some(own) => {
-                    *own = Column {
-                        name: own.name.clone(),
-                        ..late.clone()
-                    }
-                }
-                None => columns.push(late.clone()),
-            }
-        }
-        relation.announce_again();
-        relation
     }
 
     fn know_rows_by_all_columns(&mut self) {

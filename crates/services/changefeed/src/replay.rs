@@ -2,14 +2,12 @@
 
 use std::rc::Rc;
 
-use base::{HashMap, HashSet, Key, TableId, Timestamp};
+use base::{Key, TableId, Timestamp};
 use bytes::Bytes;
-use catalog::{Catalog, Oid, ReplicaIdentity};
+use catalog::{Catalog, Oid};
 use coordinator::TxnError;
 use types::{SqlError, Value};
 
-use crate::altered::AlteredCopies;
-use crate::converted::LaterSteps;
 use crate::format::{RecordReader, damaged, object_in};
 use crate::log::{Log, piece_in};
 use crate::output::Output;
@@ -38,12 +36,6 @@ pub struct Replay<'r, 'a> {
     published_last: Option<Published>,
     /// `None` if nothing is given of the rewrites that were last begun.
     rewritten: Option<Rewritten>,
-    /// As of just before the commit.
-    first_catalog: Rc<Catalog>,
-    /// For each table that has been written since the last record of another kind.
-    altered: HashMap<Oid, Option<Rc<AlteredCopies>>>,
-    /// The relations whose last write was given for altered copies, by the OIDs that they are sent as.
-    reshaped: HashSet<Oid>,
     output: &'r mut Output,
 }
 
@@ -61,9 +53,6 @@ impl<'r, 'a> Replay<'r, 'a> {
             records: 0,
             retypings: 0,
             gives_writes: true,
-            first_catalog: published.catalog.clone(),
-            altered: HashMap::default(),
-            reshaped: HashSet::default(),
             subscription,
             published,
             redefined: None,
@@ -116,7 +105,6 @@ impl<'r, 'a> Replay<'r, 'a> {
         let mut replay = Replay::new(log, self.subscription, &mut published, self.output);
         replay.gives_writes = false;
         replay.give(source).await?;
-        self.altered.clear();
         let relation = self.relation(self.log.series[&series].table).await?;
         relation.inspect(|it| it.announce_again());
         Ok(())
@@ -124,9 +112,6 @@ impl<'r, 'a> Replay<'r, 'a> {
 
     async fn give_record(&mut self, record: Record) -> Result<(), TxnError> {
         self.check_served(record.changed_tables()).await?;
-        if record.written_table().is_none() {
-            self.altered.clear();
-        }
         match record {
             Record::Row {
                 table,
@@ -176,7 +161,6 @@ impl<'r, 'a> Replay<'r, 'a> {
                 Box::pin(self.turn_to_rewrites(table, series, has_new_key)).await?;
             }
             Record::Retyping(_) => self.retypings += 1,
-            Record::Conversion(_) => drop(self.log.conversions.pop_front()),
             Record::Complete | Record::Unlogged { .. } | Record::Early(_) => {}
         }
         self.output.flush_if_full().await;
@@ -223,11 +207,14 @@ impl<'r, 'a> Replay<'r, 'a> {
         let Some(relation) = self.relation(table).await? else {
             return Ok(());
         };
-        let last = self.last_relation(table).await?;
+        let last = match &mut self.published_last {
+            Some(last) => last,
+            none => none.insert(Box::pin(self.subscription.published_at(self.commit)).await?),
+        };
         let later = self.log.retypings[self.retypings..]
             .iter()
             .filter(|it| it.table == table);
-        self.rewritten = last.map(|last| {
+        self.rewritten = (last.relation(table)?).map(|last| {
             Rewritten::new(
                 [&relation, &last],
                 later.cloned().collect(),
@@ -261,86 +248,8 @@ impl<'r, 'a> Replay<'r, 'a> {
             }
             _ => None,
         };
-        match edit {
-            Some(edit) if self.may_meet_altered_copies(relation) => {
-                Box::pin(self.give_for_altered_copies(relation, &edit)).await?;
-            }
-            Some(edit) => self.give_as_logged(relation, &edit),
-            None => {}
-        }
+        edit.inspect(|it| self.output.edit(relation, it));
         Ok(())
-    }
-
-    fn may_meet_altered_copies(&self, relation: &Relation) -> bool {
-        !self.log.conversions.is_empty()
-            || self.log.has_definitions && relation.identity == ReplicaIdentity::Full
-    }
-
-    fn give_as_logged(&mut self, relation: &Relation, edit: &Edit) {
-        if self.reshaped.remove(&relation.oid) {
-            relation.announce_again();
-        }
-        self.output.edit(relation, edit);
-    }
-
-    async fn give_for_altered_copies(
-        &mut self,
-        relation: &Relation,
-        edit: &Edit,
-    ) -> Result<(), TxnError> {
-        let table = relation.stored.oid;
-        if !self.altered.contains_key(&table) {
-            let copies = self.altered_copies(relation).await?;
-            self.altered.insert(table, copies.map(Rc::new));
-        }
-        if let Some(copies) = self.altered[&table].clone() {
-            let edits = (copies.edits_for(edit, (self.subscription, self.commit))).await?;
-            if !edits.is_empty() {
-                if self.reshaped.insert(relation.oid) {
-                    copies.relation.announce_again();
-                }
-                (edits.iter()).for_each(|it| self.output.edit(&copies.relation, it));
-                return Ok(());
-            }
-        }
-        self.give_as_logged(relation, edit);
-        Ok(())
-    }
-
-    async fn altered_copies(
-        &mut self,
-        relation: &Relation,
-    ) -> Result<Option<AlteredCopies>, TxnError> {
-        let table = relation.stored.oid;
-        // Without publications there is no copy, and that of a new table has no rows to alter.
-        if self.subscription.publications.is_none() || self.first_catalog.table(table).is_none() {
-            return Ok(None);
-        }
-        let Some(last) = self.last_relation(table).await? else {
-            return Ok(None);
-        };
-        let later = (self.log.conversions.iter()).filter(|it| it.0.table == table);
-        let writes = (later.clone().next()).map_or_else(Default::default, |it| it.1.writes.clone());
-        let missing = last
-            .stored
-            .columns
-            .iter()
-            .map(|it| it.missing.clone().into());
-        let steps = LaterSteps::new(
-            relation.stored.columns.len(),
-            later.map(|it| it.0.clone()).collect(),
-            missing.collect(),
-        );
-        Ok(AlteredCopies::new([relation, &last], steps, &writes))
-    }
-
-    /// As of the commit.
-    async fn last_relation(&mut self, table: Oid) -> Result<Option<Rc<Relation>>, TxnError> {
-        let last = match &mut self.published_last {
-            Some(last) => last,
-            none => none.insert(Box::pin(self.subscription.published_at(self.commit)).await?),
-        };
-        Ok(last.relation(table)?)
     }
 
     /// What to give for one half of an update that exchanges keys with others.

@@ -76,8 +76,7 @@ impl Series {
         }
     }
 
-    /// For a record that [changes](Record::changed_tables) its table.
-    pub fn add_write(&mut self, number: u64, record: &Record) -> Result<(), SqlError> {
+    fn add_write(&mut self, number: u64, record: &Record) -> Result<(), SqlError> {
         match record {
             Record::Row {
                 old: Some(old),

@@ -100,10 +100,6 @@ impl Draft {
         }
     }
 
-    pub fn has_logged(&self, table: Oid) -> bool {
-        self.logging.logged.contains(&table)
-    }
-
     pub fn rewrites_of(&self, table: Oid) -> Option<&Rewrites> {
         self.logging.rewrites.as_ref()?.get(&table)
     }

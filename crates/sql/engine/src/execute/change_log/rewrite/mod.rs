@@ -16,7 +16,6 @@
 //! Either copy may have run the whole of the transaction's migration. So after a further rewrite, or a new
 //! key or rule, all of them are logged again as one, and feeds give only the last account.
 
-mod conversion;
 mod early;
 mod matching;
 mod overlap;

@@ -22,7 +22,6 @@ use changefeed::{Record, Retyping};
 use coordinator::{Change, Reader};
 use types::{Expr, Operation, Service, SqlError, Value, Volatility, row};
 
-use super::conversion::{conversion, with_generated};
 use super::key_columns;
 use crate::Failure;
 use crate::catalog::{Rewrites, TableRows};
@@ -61,13 +60,8 @@ impl<'a, 'c> PlainCopy<'a, 'c> {
         differences: Option<TableId>,
     ) -> Result<Option<Self>, Failure> {
         let earlier = cx.session_state.draft.borrow().rewrites_of(to.oid).cloned();
-        if earlier.is_some() || cx.session_state.draft.borrow().has_logged(to.oid) {
-            let (values, plain) = with_generated(to, values, plain);
-            if earlier.is_some() {
-                cx.log(&Record::Retyping(retyping(from, &values, &plain)))
-                    .await?;
-            }
-            cx.log(&Record::Conversion(conversion(from, &values, &plain)))
+        if earlier.is_some() {
+            cx.log(&Record::Retyping(retyping(from, values, plain)))
                 .await?;
         }
         let (true, Some(differences)) = (cx.txn().await.keeps_change_log(), differences) else {

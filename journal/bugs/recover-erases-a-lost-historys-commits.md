@@ -1,6 +1,6 @@
 # `recover` erases the only copy of a lost history's commits
 
-Status: mended, but for [three cases](#what-remains)
+Status: mended, but for [some cases](#what-remains)
 
 **Found by** a tester of [the merging of two maps](../two-maps.md), whose last fix caused it.
 
@@ -53,9 +53,29 @@ Wrong guesses: *the saved map's version shows that a node has missed the recover
 **Cost.** Any data node that was away for a recovery of two histories keeps its copies twice, even if it was of the oracles' history, and its file may repeat the first one's lines.
 The later `recover` stops the cluster for a few seconds. A node that starts reads the end of each log once more, and a suspect one waits up to 10 s for silent holders.
 
+## The third attempt
+
+A tester of that fix found two regressions and a gap. Each came from taking a node that had only missed the fork for one of the lost history.
+
+| how it showed | fix |
+|---|---|
+| A sound copy that lagged was erased while one other holder was down. Then `vouch` could not bring the shard back, or `recover` evicted a node. | A later copy elsewhere counts only if a majority that has answered can vote, or if this node has seen for itself that its history is lost and the other has not doubted its own. |
+| After `--keep-later`, the file listed hundreds of payments that still stood. | `recover` first looks for each committed change at the leaders, by its key, timestamp and row, and leaves out those that they keep. |
+| Both served holders restarted as the fence went up. All three took one another for lost, nothing was set aside, and the lost history won. | A node that has only missed the fork says so, and one that knows its history to be lost waits for it. |
+
+Not chosen: to ignore a later copy altogether. A node that knows its history to be lost would then open its copy whenever one holder is paused and the other has restarted.
+
+**Test.** The stories of `two_maps` from `a_sound_copy_that_lags_is_not_erased_while_its_shard_needs_its_vote` on, with the planted bugs `erase-a-copy-that-lags`, `list-a-commit-that-stands` and `take-doubters-for-lost`. None of this is in the model.
+
+**Cost.** `recover` reads each copy that was set aside twice, and may read every shard once more. A node that missed the fork waits 10 s for a silent holder, and then opens its copy, which is the first case below.
+
 ## What remains
 
 - If every other holder of a shard is silent for 10 s, they may be gone for good, so the node opens its copy as well as keeping one aside. Should they return unevicted, either history may win, or the two be mixed.
-  So it is if they have restarted and had committed nothing. A leap of the served shards' terms would close that, and was not tried.
+  So it is if they have restarted and had committed nothing. So it is, too, for a node that missed the fork, if one holder is silent and the other has restarted.
+  A leap of the served shards' terms would close that, and was not tried. The case is `a_lost_historys_copy_stays_shut_while_the_other_holders_are_silent`.
+- Nothing records which history a node that missed the fork is of. A sound one still gives up its copy if one holder is down and the other has run on, and that shard then waits for the first.
+  If all three holders restart as the fence goes up, they are taken for one history.
+- A change that stands is still listed once the shard has forgotten that version of its row.
 - A recovery that saw no fork, as after the loss of two oracles, also wipes out the evidence, and notes nothing. A node that was away for it, and for an earlier wrong `vouch`, is overwritten.
 - A prepare within two seconds of the moment at which running oracles' folders were copied has a ticket that both histories reserved. That disk is just what a power cut could have left.

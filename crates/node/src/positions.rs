@@ -85,6 +85,8 @@ pub(crate) enum Witnessed {
     /// operator's word that no disk is old. A disk that is empty may have held anything.
     Nothing {
         is_empty: bool,
+        /// Before that recovery, it found that the oracles have lost its shards' commits.
+        has_dissented: bool,
     },
 }
 
@@ -96,17 +98,22 @@ impl Witnessed {
         log: &dyn Log,
         reliance: &[Reliance],
     ) -> Self {
+        let mut has_dissented = false;
         while !base::planted!("start-without-the-oracles-record") {
             let incarnation = reporter.bulletin().incarnation();
             if incarnation.is_some_and(|it| it.last_copies.contains_key(&GroupId::ORACLE)) {
                 let is_empty = log.groups().iter().all(|it| it.shard().is_none());
                 let is_empty = is_empty && !base::planted!("refill-with-no-witness");
-                return Self::Nothing { is_empty };
+                return Self::Nothing {
+                    is_empty,
+                    has_dissented,
+                };
             }
             let reliance =
                 Some(reliance).filter(|_| !base::planted!("join-oracles-that-are-behind"));
             match (host.timeout(TIMEOUT, oracle.continuation(reliance.unwrap_or_default()))).await {
                 Ok(Ok(None)) => {
+                    has_dissented = true;
                     reporter.waiting(ORACLES_ARE_BEHIND);
                     host.sleep(TIMEOUT).await;
                 }
@@ -116,7 +123,20 @@ impl Witnessed {
                 }
             }
         }
-        Self::Nothing { is_empty: false }
+        Self::Nothing {
+            is_empty: false,
+            has_dissented,
+        }
+    }
+
+    pub fn has_dissented(&self) -> bool {
+        matches!(
+            self,
+            Self::Nothing {
+                has_dissented: true,
+                ..
+            }
+        )
     }
 
     /// The shards on `disk` that have prepared under a ticket which the oracles never issued, each with one
@@ -147,7 +167,7 @@ impl Witnessed {
                 committed: recorded.shards.get(&spec.id).map(|it| (it.term, it.index)),
                 ..spec
             },
-            Self::Nothing { is_empty } => GroupSpec {
+            Self::Nothing { is_empty, .. } => GroupSpec {
                 awaits_word: *is_empty,
                 ..spec
             },

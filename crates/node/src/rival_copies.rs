@@ -4,7 +4,8 @@
 //! members. A leader that is seen proves that the shard has gone on, but seeing none proves nothing: one
 //! holder may be paused. So the node goes by what each of the other holders says of its own copy.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use base::{GroupId, Host, NodeId, Timestamp};
@@ -16,7 +17,7 @@ use storage::{Disk, DiskError};
 
 use crate::old_copies::is_every_slot_served;
 use crate::positions::ORACLES_ARE_BEHIND;
-use crate::saved_map::{MAP_IS_BEHIND, SETTING_ASIDE};
+use crate::saved_map::{MAP_IS_BEHIND, MISSED_A_FORK, SETTING_ASIDE};
 
 /// The pause between rounds of questions.
 const PAUSE: Duration = Duration::from_millis(100);
@@ -37,24 +38,29 @@ pub(crate) enum Rivals {
     GoneOn,
 }
 
-/// For each group on `disk` that the map gives to this node.
+/// For each group on `disk` that the map gives to this node, whose history `is_lost` if that is certain.
 pub(crate) async fn find(
     host: &Host,
     links: &Links,
     disk: &Disk,
     placement: &placement::Client,
+    is_lost: bool,
 ) -> Result<BTreeMap<GroupId, Rivals>, DiskError> {
     let (node, began) = (placement.membership().node, host.now());
     let (own, mut found) = (shard::resolved_on_disk(disk)?, BTreeMap::new());
     let on_disk = multiraft::groups_on_disk(disk)?;
+    let asker = Asker {
+        links,
+        node,
+        is_lost,
+        doubters: RefCell::default(),
+    };
     loop {
         let map = placement.map();
         let held = (map.shards().iter())
             .filter(|it| it.is_held_by(node) && on_disk.contains(&it.id.into()));
         let ask = |it: &ShardInfo| own.get(&it.id).copied().unwrap_or_default();
-        let asked = held
-            .clone()
-            .map(|it| rivals_of(links, &map, it, node, ask(it)));
+        let asked = held.clone().map(|it| asker.rivals_of(&map, it, ask(it)));
         for (shard, rivals) in held.zip(join_all(asked).await) {
             let known = found.entry(shard.id.into()).or_insert(rivals);
             if *known != Rivals::GoneOn {
@@ -76,53 +82,73 @@ pub(crate) async fn find(
     }
 }
 
-/// The copy of `node` has `resolved` this far.
-async fn rivals_of(
-    links: &Links,
-    map: &ClusterMap,
-    shard: &ShardInfo,
+/// A node that asks about its copies.
+struct Asker<'a> {
+    links: &'a Links,
     node: NodeId,
-    resolved: Timestamp,
-) -> Rivals {
-    let others = (shard.holders()).filter(|it| *it != node && !map.has_removed(*it));
-    let ask = async |id| {
-        let answer = links.to(&map.node(id).address).call(&AskReport, TIMEOUT);
-        answer.await.ok()
-    };
-    let mut answers = join_all(others.map(ask)).await;
-    answers.retain(|it| !it.as_ref().is_some_and(may_be_of_a_lost_history));
-    let are_enough = 2 * answers.len() > shard.holders().count();
-    let mut reports = (answers.iter().flatten()).filter(|it| it.cluster == Some(map.cluster()));
-    let has_gone_on = |report: &Report| {
-        let copy = report.shards.iter().find(|it| it.shard == shard.id);
-        let (Some(copy), Some(replica)) = (copy, report.replica(shard.id.into())) else {
-            return false;
-        };
-        // A copy that is only a little ahead may be of the same history.
-        let is_ahead = copy.timeline.resolved > resolved + ELECTION
-            && replica.can_vote
-            && !replica.misses_commits;
-        let shows_it = is_ahead || are_enough && report.plays_its_part_in(shard.id);
-        report.serves(shard.id) && copy.slots == Some(shard.slots)
-            || copy.slots.is_none_or(|it| it == shard.slots)
-                && shows_it
-                && !base::planted!("look-only-for-a-leader")
-    };
-    let is_unheard = |it: &Option<Report>| it.as_ref().is_none_or(|it| it.starting.is_some());
-    if reports.any(has_gone_on) {
-        Rivals::GoneOn
-    } else if !are_enough || base::planted!("look-only-for-a-leader") {
-        Rivals::TooFew
-    } else if answers.iter().any(is_unheard) {
-        Rivals::Unheard
-    } else {
-        Rivals::Unproven
-    }
+    /// It has seen for itself that the oracles have lost its history.
+    is_lost: bool,
+    /// The holders that it has heard doubt their own copies, which may be of its history even once opened.
+    doubters: RefCell<BTreeSet<NodeId>>,
 }
 
-fn may_be_of_a_lost_history(node: &Report) -> bool {
-    matches!(
-        node.starting.as_deref(),
-        Some(ORACLES_ARE_BEHIND | MAP_IS_BEHIND | SETTING_ASIDE)
-    )
+impl Asker<'_> {
+    /// The other holders that may be of the oracles' history, each with its answer.
+    async fn ask(&self, map: &ClusterMap, shard: &ShardInfo) -> Vec<(NodeId, Option<Report>)> {
+        let others = (shard.holders()).filter(|it| *it != self.node && !map.has_removed(*it));
+        let ask = async |id| {
+            let answer = (self.links.to(&map.node(id).address)).call(&AskReport, TIMEOUT);
+            (id, answer.await.ok())
+        };
+        let mut answers = join_all(others.map(ask)).await;
+        answers.retain(|(id, report)| {
+            let may_be_sound = match report.as_ref().and_then(|it| it.starting.as_deref()) {
+                Some(ORACLES_ARE_BEHIND | MAP_IS_BEHIND | SETTING_ASIDE) => false,
+                Some(MISSED_A_FORK) => self.is_lost && !base::planted!("take-doubters-for-lost"),
+                _ => return true,
+            };
+            self.doubters.borrow_mut().insert(*id);
+            may_be_sound
+        });
+        answers
+    }
+
+    /// Its own copy has `resolved` this far.
+    async fn rivals_of(&self, map: &ClusterMap, shard: &ShardInfo, resolved: Timestamp) -> Rivals {
+        let answers = self.ask(map, shard).await;
+        let is_majority = |count: usize| 2 * count > shard.holders().count();
+        let are_enough = is_majority(answers.len());
+        let mut reports = (answers.iter())
+            .filter_map(|(id, report)| Some((id, report.as_ref()?)))
+            .filter(|(_, it)| it.cluster == Some(map.cluster()));
+        let can_vote = |report: &Report| {
+            (report.replica(shard.id.into())).is_some_and(|it| it.can_vote && !it.misses_commits)
+        };
+        let can_go_on = is_majority(reports.clone().filter(|it| can_vote(it.1)).count())
+            || base::planted!("erase-a-copy-that-lags");
+        let has_gone_on = |(id, report): (&NodeId, &Report)| {
+            let Some(copy) = report.shards.iter().find(|it| it.shard == shard.id) else {
+                return false;
+            };
+            let is_sound = !self.doubters.borrow().contains(id);
+            // A copy that is ahead may be of the same history, and need this one's vote.
+            let is_ahead = copy.timeline.resolved > resolved + ELECTION && can_vote(report);
+            let shows_it = is_ahead && (can_go_on || is_sound && self.is_lost)
+                || report.plays_its_part_in(shard.id) && are_enough && (can_go_on || is_sound);
+            report.serves(shard.id) && copy.slots == Some(shard.slots)
+                || copy.slots.is_none_or(|it| it == shard.slots)
+                    && shows_it
+                    && !base::planted!("look-only-for-a-leader")
+        };
+        let is_unheard = |it: &Option<Report>| it.as_ref().is_none_or(|it| it.starting.is_some());
+        if reports.any(has_gone_on) {
+            Rivals::GoneOn
+        } else if !are_enough || base::planted!("look-only-for-a-leader") {
+            Rivals::TooFew
+        } else if answers.iter().any(|it| is_unheard(&it.1)) {
+            Rivals::Unheard
+        } else {
+            Rivals::Unproven
+        }
+    }
 }

@@ -28,6 +28,8 @@ pub(crate) const MAP_IS_BEHIND: &str = "it has had a part in splits or moves tha
 pub(crate) const SETTING_ASIDE: &str =
     "it is setting aside any copies from a history that the oracles have lost";
 
+pub(crate) const MISSED_A_FORK: &str = "it is setting aside its copies if others have gone on, since it was away as two histories were joined";
+
 pub(crate) struct SavedMap {
     log: Rc<dyn Log>,
     identity: Identity,
@@ -79,8 +81,14 @@ impl SavedMap {
         set_aside.drop_unfinished().await?;
         let suspects = self.suspects(&map, disk, parted, witnessed)?;
         if !suspects.is_empty() && !base::planted!("open-a-lost-historys-copy") {
-            self.reporter.waiting(SETTING_ASIDE);
-            let rivals = rival_copies::find(host, links, disk, placement).await?;
+            let is_lost =
+                witnessed.has_dissented() || map.has_merged(&self.get()) || parted.is_none();
+            self.reporter.waiting(if is_lost {
+                SETTING_ASIDE
+            } else {
+                MISSED_A_FORK
+            });
+            let rivals = rival_copies::find(host, links, disk, placement, is_lost).await?;
             let rivals_of = |it: &CopyName| rivals.get(&it.group).copied();
             for name in &suspects {
                 // A recovery goes on from a copy that has no rivals, and lists its changes. Any other is

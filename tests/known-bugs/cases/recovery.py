@@ -413,3 +413,35 @@ def a_lost_history_is_kept_though_its_node_was_away_as_two_oracles_were_given_up
         must(db.command("recover", "--yes"))
         launch("data-1")
         expect(until(lambda: "set aside" in db.log("data-1"), 15), "data-1 has set nothing aside")
+
+
+@case("lost", control=False, coordinators=1, seconds=240)
+def a_lost_historys_copy_stays_shut_while_the_other_holders_are_silent(db):
+    """They have not been given up, so they may return with the history that was served."""
+    session, old = bank(db), ["oracle-1", "oracle-2", "oracle-3", "data-2", "data-3"]
+    time.sleep(6)
+    session("SELECT count(*) FROM accounts")
+    with launcher(db) as launch:
+        with db.frozen(*db.pids):
+            for name in old:
+                subprocess.run(["cp", "-a", "--sparse=always", db.folder / name, db.folder.parent / name], check=True)
+        time.sleep(4)
+        db.kill("data-2")
+        insist(db, "UPDATE accounts SET balance = 777")
+        insist(db, "UPDATE accounts SET balance = 0")
+        db.kill(*db.pids)
+        for name in old:
+            db.wipe(name)
+            (db.folder.parent / name).rename(db.folder / name)
+        launch(*old, "coordinator-1")
+        expect(until(lambda: db.command("vouch", "--all") and answer(db, "SELECT count(*) FROM accounts"), 60, 0.5), "set-up: the old folders do not serve")
+        launch("data-1")
+        expect(until(lambda: "that the oracles have lost" in db.log("data-1"), 60), "set-up: data-1 sees no second history")
+        for name in old[3:]:
+            launch.running[name].kill()
+        words = [db.binary, "recover", "--yes", "--keep-later", "--dir", db.folder]
+        with subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as recovery:
+            has_begun = until(lambda: "setting aside" in db.log("data-1"), 60, 0.05)
+            recovery.kill()
+        expect(has_begun, "set-up: data-1 was not let in")
+        expect(not until(lambda: "setting aside" not in db.command("status").stdout, 30, 0.5), "data-1 has opened its copies")

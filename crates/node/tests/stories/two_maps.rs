@@ -658,3 +658,76 @@ fn so_it_does_if_the_third_holder_restarts_meanwhile() {
 fn so_it_does_if_it_has_split() {
     tell(async |cluster| recover_while_others_are_away(cluster, Some(ShardId(0)), false).await);
 }
+
+/// All of shard 1's nodes have the one history that it keeps, and the last of them is down for the recovery.
+async fn keep_later_without_a_sound_node(
+    cluster: &Cluster<'_>,
+) -> ([&'static str; 3], Vec<Discard>) {
+    let parting = Parting::begin(cluster).await;
+    parting.go_on_without(cluster, &[]).await;
+    cluster.start(&parting.whole[..2]);
+    cluster.settled().await;
+    let mut file = Vec::new();
+    let admin = cluster.admin();
+    let recovery = admin.recover(Later::Keep(&mut file), |it| it.evicted.is_empty());
+    recovery.await.unwrap();
+    cluster.settled().await;
+    (parting.whole, file)
+}
+
+#[test]
+fn a_sound_copy_that_lags_is_not_erased_while_its_shard_needs_its_vote() {
+    tell_catching(&["erase-a-copy-that-lags"], async |cluster| {
+        let (whole, _) = keep_later_without_a_sound_node(cluster).await;
+        add_to_every_row(cluster).await;
+        cluster.sim.sleep(RESOLVING).await;
+        let before = count(cluster).await;
+        cluster.crash(&whole[..2]);
+        cluster.start(&[whole[0], whole[2]]);
+        cluster.sim.sleep(A_WHILE).await;
+        cluster.settled().await;
+        cluster.admin().vouch_for_all().await.unwrap();
+        assert_eq!(count(cluster).await, before);
+    });
+}
+
+#[test]
+fn the_file_has_no_commit_that_stands() {
+    tell_catching(&["list-a-commit-that-stands"], async |cluster| {
+        let (whole, mut file) = keep_later_without_a_sound_node(cluster).await;
+        add_to_every_row(cluster).await;
+        cluster.start(&whole[2..]);
+        cluster.settled().await;
+        file.extend(recover(cluster, true).await);
+        assert!(file.is_empty(), "{file:?}");
+    });
+}
+
+#[test]
+fn a_lost_historys_copy_gives_way_though_both_other_holders_restart_as_the_fence_goes_up() {
+    tell_catching(&["take-doubters-for-lost"], async |cluster| {
+        leave_a_commit_to_one_copy(cluster, None, true).await;
+        let later = "INSERT INTO t SELECT id, 5 FROM generate_series(21, 40) id";
+        cluster.connect().await.query(later).await.unwrap();
+        cluster.sim.sleep(RESOLVING).await;
+        cluster.crash(&DATA[1..]);
+        let (admin, address) = (cluster.admin(), cluster.machine(DATA[0]).address());
+        let bring_back = async {
+            let awaits_recover = |why: String| why.contains("`ledgerline recover`");
+            while (admin.report(&address).await)
+                .is_none_or(|it| it.starting.is_some_and(awaits_recover))
+            {
+                cluster.sim.sleep(RESOLVING / 20).await;
+            }
+            cluster.start(&DATA[1..]);
+        };
+        let mut file = Vec::new();
+        let first = admin.recover(Later::Keep(&mut file), |it| it.evicted.is_empty());
+        if join(first, bring_back).await.0.is_err() {
+            cluster.settled().await;
+            file = recover(cluster, true).await;
+        }
+        assert_lists_each_row_once(&file);
+        assert_eq!(count(cluster).await, [40, 120]);
+    });
+}

@@ -1,6 +1,6 @@
 //! Gathers the changes that a recovery gives up: from the copies that are set aside, and from the leaders.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
@@ -9,9 +9,9 @@ use futures_util::future::join_all;
 use placement::messages::TIMEOUT;
 use placement::{NodeInfo, Report, Role, ShardReport, Survey};
 use protocol::Route;
-use rpc::{CallError, Links, Request};
+use rpc::{CallError, Link, Links, Request};
 use shard::{AskDiscards, AskSetAside, AskSetAsideDiscards, Bookmark};
-use shard::{CopyName, Discard, DiscardPage, NoteListed};
+use shard::{CopyName, Discard, DiscardPage, Fate, NoteListed};
 use xxhash_rust::xxh3::xxh3_128;
 
 /// How long a node may take over one page of what is discarded. That doubles for one that is alive,
@@ -81,7 +81,7 @@ pub(super) struct Export<'a> {
     archive: &'a mut dyn Archive,
     cut: Timestamp,
     /// How often each change of a copy that was set aside has been written, by its fingerprint. Other copies
-    /// have the same changes, and an operator would post each line again.
+    /// have the same changes, and an operator would post each line again. One that stands counts as written.
     written: BTreeMap<u128, u32>,
     changes: usize,
 }
@@ -97,13 +97,22 @@ impl<'a> Export<'a> {
         }
     }
 
-    /// Returns how many changes there are, if every node has answered.
+    /// Returns how many changes there are, if every node has answered. What the `leaders` have beyond the
+    /// cut is among them if the cluster `goes_back`.
     pub async fn run(
         mut self,
         set_aside: &[(Address, CopyName)],
         leaders: &[(&Report, &ShardReport)],
+        goes_back: bool,
     ) -> io::Result<Option<usize>> {
         let cut = self.cut;
+        let kept_through = if goes_back { cut } else { Timestamp(u64::MAX) };
+        if !base::planted!("list-a-commit-that-stands") {
+            let Some(standing) = self.find_standing(set_aside, leaders, kept_through).await else {
+                return Ok(None);
+            };
+            self.written = standing.into_iter().map(|it| (it, u32::MAX)).collect();
+        }
         for &(ref address, name) in set_aside {
             let request = |from| AskSetAsideDiscards { name, cut, from };
             let Some(found) = self.add_copy(address, request, true).await? else {
@@ -114,15 +123,46 @@ impl<'a> Export<'a> {
                 *written = count.max(*written);
             }
         }
-        for (node, report) in leaders {
-            let (shard, slots) = (report.shard, report.slots.expect("it serves"));
-            let route = Route { shard, slots };
-            let request = |from| AskDiscards { route, cut, from };
+        for (node, report) in leaders.iter().filter(|_| goes_back) {
+            let request = |from| ask_leader(report, cut, from);
             let Some(_) = self.add_copy(&node.profile.address, request, false).await? else {
                 return Ok(None);
             };
         }
         Ok(Some(self.changes))
+    }
+
+    /// The changes of those copies that the `leaders` have too, and will keep. A copy may have been set aside
+    /// though it was of their history.
+    async fn find_standing(
+        &self,
+        set_aside: &[(Address, CopyName)],
+        leaders: &[(&Report, &ShardReport)],
+        kept_through: Timestamp,
+    ) -> Option<Vec<u128>> {
+        let (mut in_doubt, mut earliest, cut) = (BTreeSet::new(), kept_through, self.cut);
+        for &(ref address, name) in set_aside {
+            let mut pages = Pages::of(self.links, address);
+            while let Some(from) = pages.next.take() {
+                for change in pages.read(&AskSetAsideDiscards { name, cut, from }).await? {
+                    if let Fate::Committed(at) = change.fate
+                        && at <= kept_through
+                    {
+                        earliest = earliest.min(at);
+                        in_doubt.insert(fingerprint(&change));
+                    }
+                }
+            }
+        }
+        let (before, mut standing) = (Timestamp(earliest.0.saturating_sub(1)), Vec::new());
+        for (node, report) in leaders {
+            let mut pages = Pages::of(self.links, &node.profile.address);
+            while let Some(from) = pages.next.take().filter(|_| !in_doubt.is_empty()) {
+                let changes = pages.read(&ask_leader(report, before, from)).await?;
+                standing.extend((changes.iter().map(fingerprint)).filter(|it| in_doubt.remove(it)));
+            }
+        }
+        Some(standing)
     }
 
     /// Writes what one copy has beyond the `written` changes. Returns how often it has each of those,
@@ -133,29 +173,63 @@ impl<'a> Export<'a> {
         request: impl Fn(Bookmark) -> R,
         is_set_aside: bool,
     ) -> io::Result<Option<BTreeMap<u128, u32>>> {
-        let (link, mut timeout) = (self.links.bulk_to(address), PAGE_TIMEOUT);
-        let (mut next, mut found) = (Some(Bookmark::default()), BTreeMap::new());
-        while let Some(request) = next.map(&request) {
-            let mut page = loop {
-                match link.call(&request, timeout).await {
-                    Ok(Some(page)) => break page,
-                    Err(CallError::TimedOut) if timeout < MAX_PAGE_TIMEOUT => timeout *= 2,
-                    _ => return Ok(None),
-                }
+        let (mut pages, mut found) = (Pages::of(self.links, address), BTreeMap::new());
+        while let Some(from) = pages.next.take() {
+            let Some(mut discards) = pages.read(&request(from)).await else {
+                return Ok(None);
             };
-            page.discards.retain(|it| {
+            discards.retain(|it| {
                 let change = fingerprint(it);
                 let written = self.written.get(&change).copied();
                 written.or(is_set_aside.then_some(0)).is_none_or(|written| {
                     *found.entry(change).and_modify(|it| *it += 1).or_insert(1) > written
                 })
             });
-            self.changes += page.discards.len();
-            self.archive.write(page.discards)?;
-            next = page.next;
+            self.changes += discards.len();
+            self.archive.write(discards)?;
         }
         Ok(Some(found))
     }
+}
+
+/// How far one copy's changes have been read.
+struct Pages {
+    link: Link,
+    timeout: Duration,
+    next: Option<Bookmark>,
+}
+
+impl Pages {
+    fn of(links: &Links, address: &Address) -> Self {
+        Self {
+            link: links.bulk_to(address),
+            timeout: PAGE_TIMEOUT,
+            next: Some(Bookmark::default()),
+        }
+    }
+
+    /// `None` if the node gives no page.
+    async fn read(
+        &mut self,
+        request: &impl Request<Reply = Option<DiscardPage>>,
+    ) -> Option<Vec<Discard>> {
+        loop {
+            match self.link.call(request, self.timeout).await {
+                Ok(Some(page)) => {
+                    self.next = page.next;
+                    return Some(page.discards);
+                }
+                Err(CallError::TimedOut) if self.timeout < MAX_PAGE_TIMEOUT => self.timeout *= 2,
+                _ => return None,
+            }
+        }
+    }
+}
+
+fn ask_leader(report: &ShardReport, cut: Timestamp, from: Bookmark) -> AskDiscards {
+    let (shard, slots) = (report.shard, report.slots.expect("it serves"));
+    let route = Route { shard, slots };
+    AskDiscards { route, cut, from }
 }
 
 /// The row that was replaced does not count, since a parent may have dropped that after a split.

@@ -9,7 +9,7 @@ use placement::{ClusterMap, LostMaps, Report, Role, ShardInfo, Survey};
 use rpc::Links;
 
 use crate::positions::ORACLES_ARE_BEHIND;
-use crate::saved_map::{MAP_IS_BEHIND, SETTING_ASIDE};
+use crate::saved_map::{MAP_IS_BEHIND, MISSED_A_FORK, SETTING_ASIDE};
 
 fn awaits_recovery(node: &Report) -> bool {
     matches!(
@@ -25,7 +25,8 @@ pub(super) fn is_awaited(survey: &Survey) -> bool {
 
 /// Whether a node is copying its shards, which takes as long as they are large.
 pub(super) fn is_setting_aside(survey: &Survey) -> bool {
-    (survey.reports.values()).any(|it| it.starting.as_deref() == Some(SETTING_ASIDE))
+    (survey.reports.values())
+        .any(|it| matches!(it.starting.as_deref(), Some(SETTING_ASIDE | MISSED_A_FORK)))
 }
 
 /// `None` unless a node that waits has such a version. One that does not answer goes on waiting.

@@ -120,7 +120,8 @@ impl Scene<'_> {
         (archive.begin(Some(cut), whole_through.unwrap_or(Timestamp(u64::MAX))))
             .map_err(unwritten)?;
         let export = Export::new(&fence.links, *archive, cut);
-        let Some(changes) = export.run(set_aside, &shards).await.map_err(unwritten)? else {
+        let changes = export.run(set_aside, &shards, true).await;
+        let Some(changes) = changes.map_err(unwritten)? else {
             return Ok(Judgement::Pending);
         };
         ask(Loss::After(cut), changes)?;
@@ -136,7 +137,7 @@ impl Scene<'_> {
     }
 
     /// For a cluster that does not go back: writes down what the copies that were set aside have of their
-    /// lost history. Returns how many changes those are, if every node has answered.
+    /// own. Returns how many changes those are, if every node has answered.
     pub(super) async fn list_set_aside(
         &self,
         fence: &Fence,
@@ -150,7 +151,8 @@ impl Scene<'_> {
         let cut = (fence.incarnation().fork()).unwrap_or(Timestamp(u64::MAX));
         archive.begin(None, Timestamp::ZERO).map_err(unwritten)?;
         let export = Export::new(&fence.links, *archive, cut);
-        let changes = export.run(set_aside, &[]).await.map_err(unwritten)?;
+        let shards = Vec::from_iter(leaders(self.survey).filter(|(_, it)| it.slots.is_some()));
+        let changes = (export.run(set_aside, &shards, false).await).map_err(unwritten)?;
         if changes > Some(0) {
             archive.finish().map_err(unwritten)?;
         }

@@ -1,6 +1,6 @@
 # An index's function could not cast text to a date
 
-Status: mended
+Status: mended for ISO dates, and timestamps without a zone
 
 **Found by** a tester of applications' SQL. 0.4.0 has it too.
 
@@ -8,8 +8,11 @@ Status: mended
 
 **Cause.** The cast asked for the time whatever its text, since that might be `today`.
 
-**Fix.** It reads the text with no clock first, and asks only if that is refused. A first attempt passed a null for the time, which made every result null.
+**Fix.** A cast to `date` or `timestamp` asks for no clock if its text begins `YYYY-MM-DD`. A first attempt passed a null for the time, which made every result null.
+A second asked only for words such as `today`. But an index's function has the default settings, so a tester's day-first database then stored `05/06/2026` as 6 May, and a time with no zone as UTC.
 
-**Test.** `an_indexed_function_may_cast_an_iso_text_to_a_date`.
+**What remains.** Any other text, and any cast to `timestamptz`, still gets `0A000`, even if it has an offset.
 
-**Cost.** `today` is read twice. Before finalizing, a coordinator of 0.4.0 still gets `0A000` when it writes such a row.
+**Test.** `an_indexed_function_may_cast_an_iso_text_to_a_date`, and `a_generated_column_stores_no_time_that_its_session_reads_otherwise`.
+
+**Cost.** Before finalizing, a coordinator of 0.4.0 still gets `0A000` when it writes such a row.

@@ -12,7 +12,7 @@ Status: mended for the statement that fails
 
 **Cost.** Each statement copies the list of its session's advisory locks, which is usually empty.
 
-**What remains.** A lock that an earlier statement took stays held, even in the same query string. Its client has been told of it, and may be relying on it. A lock that was released stays released, since another session may have had it.
-Both are as in PostgreSQL after any error, but PostgreSQL's default level gives no `40001`.
+**What remains.** A lock that an earlier statement took stays held, even in the same query string. Its client has been told of it, and may be relying on it. So does one whose statement succeeded, if its own commit then fails. A lock that was released stays released, since another session may have had it.
+These are as in PostgreSQL after any error, but PostgreSQL's default level gives no `40001`.
 
 **Test.** `./dev known-bugs lost_races`.

@@ -1,6 +1,6 @@
 # A cursor that has yet to read shows commits that followed its opening
 
-Status: mended
+Status: mended, but for `SKIP LOCKED` at the default level
 
 **Found by** a developer, while weighing retries beside a cursor. A tester of locks found what the first fix cost.
 
@@ -26,7 +26,11 @@ A cursor that takes no locks and awaits its first fetch is spared the conflict w
 At first every statement put it off, for every cursor. That was a wrong guess: locking cursors then met newer rows in the middle of their scans, and failed where 0.4.0 had not.
 
 882 combinations of query, level, rival's write and move were run on real processes, beside PostgreSQL 15 and 0.4.0. None shows a commit that followed the opening, other than in a locked row.
-None gets `40001` where 0.4.0 gave PostgreSQL's answer.
+None of those gets `40001` where 0.4.0 gave PostgreSQL's answer.
+
+A tester of locks then ran queue workers, which declare a `SKIP LOCKED` cursor, update a shared row and fetch. 522 of 697 transactions failed, against none before, since a job that had gone counted as a change.
+So at the default level such a cursor is not checked, if it reads only what it locks. As in 0.4.0, it can then give a job that was added after its opening, for which there is an expected failure.
+Of that tester's 1,200 random schedules, 29 had become right and 15 newly got `40001`. That count was not repeated.
 
 **Test.** `cursor_snapshots` in `sim`'s `waits`, with the planted `show-a-cursor-later-commits`, and `./dev known-bugs cursor_snapshots`.
 

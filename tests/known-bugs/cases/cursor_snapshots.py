@@ -42,3 +42,25 @@ def an_open_cursor_keeps_the_snapshot_from_moving(db: Database) -> None:
     if reader.error("UPDATE busy SET n = n + 1 WHERE id = 1") != "40001":
         error = reader.error("FETCH c")
         expect(error is None, f"the fetch got {error}")
+
+
+def jobs_fetched_after(db, change):
+    """A worker declares its cursor, and then counts itself in a row that has changed meanwhile."""
+    worker, rival = db.session(0), db.session(1)
+    rival("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2), (3); CREATE TABLE runs (id int PRIMARY KEY, n int); INSERT INTO runs VALUES (1, 0)")
+    worker("BEGIN", "DECLARE queue CURSOR FOR SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED")
+    rival(f"{change}; UPDATE runs SET n = n + 1 WHERE id = 1")
+    return [job for (job,) in worker("UPDATE runs SET n = n + 1 WHERE id = 1", "FETCH ALL queue")]
+
+
+@case("promise")
+def a_queues_cursor_passes_over_a_job_that_another_has_done(db):
+    jobs = jobs_fetched_after(db, "DELETE FROM jobs WHERE id = 2")
+    expect(jobs == [1, 3], f"the cursor gave {jobs}")
+
+
+@case("wrong")
+def a_queues_cursor_gives_no_job_that_followed_its_opening(db):
+    """journal/bugs/unread-cursor-shows-later-commits.md."""
+    jobs = jobs_fetched_after(db, "INSERT INTO jobs VALUES (4)")
+    expect(jobs == [1, 2, 3], f"the cursor gave {jobs}")

@@ -58,6 +58,12 @@ def a_cursor_that_loses_a_race_keeps_no_session_lock(db):
     lose_a_race(db, "FUNCTION work() RETURNS void", "BEGIN; DECLARE c CURSOR FOR SELECT work(); FETCH c; COMMIT")
 
 
+@case("hang", control=False)
+def a_query_string_that_loses_a_race_keeps_no_session_lock(db):
+    """journal/bugs/lost-race-keeps-a-session-lock.md."""
+    lose_a_race(db, "FUNCTION work() RETURNS void", "SELECT pg_advisory_lock(1); SELECT work(); SELECT pg_advisory_unlock(1)")
+
+
 def pay_dues(db, *transaction):
     """Its first run pays from a held cursor, waits at lock 9 while the row that it has read changes, and gets 40001."""
     rival, payer = db.session(0), db.session(1)
@@ -85,6 +91,13 @@ def a_call_that_loses_a_race_puts_back_a_held_cursors_row(db):
 
 
 @case("wrong", control=False)
-def so_do_the_earlier_calls_of_its_transaction(db):
+def a_held_cursor_keeps_the_fetch_of_a_call_that_has_been_answered(db):
+    """Its client may have acted on that answer, so 10 is not given again."""
     found = pay_dues(db, "BEGIN", "SELECT pay('dues', 2)", "SELECT pay('dues', 1)", "COMMIT")
+    expect(found == ([(1000,), (101,)], [(10000,)]), f"the balances and the next due are {found}")
+
+
+@case("wrong", control=False)
+def a_held_cursor_gets_back_the_rows_of_a_whole_request(db):
+    found = pay_dues(db, "BEGIN; SELECT pay('dues', 2); SELECT pay('dues', 1); COMMIT")
     expect(found == ([(100,), (11,)], [(1000,)]), f"the balances and the next due are {found}")

@@ -3,7 +3,9 @@
 from rig import Database, case, expect
 
 
-def insert_beside_a_lock(db: Database, rows: str) -> None:
+@case("promise")
+def a_lock_of_one_partition_holds_up_no_insert_into_its_sibling(db: Database) -> None:
+    """A write through a parent is admitted for all of its partitions (engine/src/catalog/admission.rs), before any row is routed."""
     holder, writer = db.session(0), db.session(1)
     holder(
         "CREATE TABLE p (id int PRIMARY KEY) PARTITION BY LIST (id)",
@@ -12,19 +14,8 @@ def insert_beside_a_lock(db: Database, rows: str) -> None:
         "BEGIN",
         "LOCK p1",
     )
-    error = writer.error("SET lock_timeout = '1s'", f"INSERT INTO p {rows}")
+    error = writer.error("SET lock_timeout = '1s'", "INSERT INTO p VALUES (2)")
     expect(error is None, f"the insert got {error}")
-
-
-@case("promise")
-def a_lock_of_one_partition_holds_up_no_insert_into_its_sibling(db: Database) -> None:
-    insert_beside_a_lock(db, "VALUES (2)")
-
-
-@case("promise")
-def nor_does_it_hold_up_an_insert_whose_rows_come_from_a_query(db: Database) -> None:
-    """Its partitions are not known until it runs, so it is admitted for all of them (planner/src/extent.rs)."""
-    insert_beside_a_lock(db, "SELECT generate_series(2, 2)")
 
 
 @case("promise")

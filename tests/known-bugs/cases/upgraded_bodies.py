@@ -145,3 +145,16 @@ def a_dump_leaves_a_time_in_an_old_bodys_row_literal_to_its_callers(db):
     load_bodies_from_tokyo(db)
     found = [it(TOKYO, "SELECT term_ends()::text")[0][0] for it in (db.session(), db.session(dbname="loaded"))]
     expect(found == ["2027-02-01"] * 2, f"{found[0]} has become {found[1]}")
+
+
+@case("wrong", coordinators=1, control=False)
+def an_old_definition_takes_a_stack_of_a_domains_arrays_for_that_domain(db):
+    call = "h(ARRAY(SELECT ARRAY[1]::pair)) || h(ARRAY[1])"
+    before_finalize(
+        db,
+        "CREATE DOMAIN pair AS int[]; CREATE FUNCTION h(pair) RETURNS text RETURN 'pair '; CREATE FUNCTION h(int[]) RETURNS text RETURN 'array '",
+        f"CREATE FUNCTION body() RETURNS text RETURN {call}; CREATE VIEW old AS SELECT {call}",
+    )
+    finalize(db)
+    found = db.session()(f"CREATE VIEW new AS SELECT {call}", "SELECT body(), * FROM old, new")
+    expect(found == [("pair array ", "pair array ", "array array ")], found)

@@ -14,6 +14,8 @@ HELPERS = (
     f"CREATE FUNCTION plus(int, int) RETURNS int {SQL} 'SELECT $1 + $2'; CREATE AGGREGATE total(int) (SFUNC = plus, STYPE = int, INITCOND = 0)",
     f"CREATE FUNCTION fee() RETURNS int {SQL} 'SELECT 1'; CREATE FUNCTION aside.fee() RETURNS int {SQL} 'SELECT 2'",
     f"CREATE FUNCTION aside.same(bool) RETURNS bool {SQL} 'SELECT $1'",
+    f"CREATE FUNCTION both_of(cash, cash) RETURNS cash STRICT {SQL} 'SELECT $1 + $2'; CREATE AGGREGATE takings(cash) (SFUNC = both_of, STYPE = cash)",
+    f"CREATE DOMAIN pair AS int[]; CREATE FUNCTION shape(pair) RETURNS int {SQL} 'SELECT 1'; CREATE FUNCTION shape(int[]) RETURNS int {SQL} 'SELECT 2'",
     "CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t VALUES (1)",
 )
 # Each of these is true in 0.4.0, and false in PostgreSQL.
@@ -27,6 +29,8 @@ MISTAKES = (
     f"{SQL} 'SELECT kind(unnest(ARRAY[1::cash])) = 2'",
     f"{SQL} 'SELECT total(DISTINCT 1) = 2 FROM generate_series(1, 2)'",
     f"{SQL} $$SELECT strpos('A'::aside.citext, 'a'::aside.citext) = 1$$",
+    f"{SQL} 'SELECT takings(0.125) = 0.125'",
+    f"{SQL} 'SELECT shape(ARRAY(SELECT ARRAY[1]::pair)) = 1'",
     f"{SQL} 'SELECT fee() = 2'",
 )
 

@@ -87,6 +87,8 @@ impl Column {
         let call = |service, operands| Expr::Apply(Operation::Service(service), operands);
         match (self.presence, &self.source) {
             (Presence::Hidden, _) => call(Service::RowKey, Vec::new()),
+            // It is worked out later, and only then held to its domain.
+            (Presence::Visible, Source::Generated(_)) => Expr::Constant(Value::Null),
             (Presence::Visible, Source::Default(default)) => default.unmarked(),
             (Presence::Visible, Source::Identity(_, sequence)) => {
                 let sequence = Expr::Constant(Value::Integer(sequence.0.into()));

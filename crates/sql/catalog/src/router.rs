@@ -169,19 +169,6 @@ impl Catalog {
 }
 
 impl Router {
-    /// The parent's columns that [`route`](Self::route) may read.
-    pub fn key_columns(&self) -> BTreeSet<usize> {
-        let (mut columns, mut forks) = (BTreeSet::new(), vec![&self.top]);
-        while let Some(fork) = forks.pop() {
-            (fork.keys.iter()).for_each(|it| it.each_column(&mut |at| columns.extend([at])));
-            forks.extend(fork.branches.iter().filter_map(|it| match it {
-                Branch::Fork(next) => Some(next),
-                Branch::Leaf(_) => None,
-            }));
-        }
-        columns
-    }
-
     /// The place among the leaves of the one that takes `row`.
     pub fn route(&self, row: &[Value]) -> Result<usize, SqlError> {
         let mut fork = &self.top;

@@ -316,7 +316,7 @@ impl Engine {
             };
             if let Some(plan) = self
                 .executor
-                .admit_run((plan, &parameters), true, invocation.session_state, txn)
+                .admit(plan, invocation.session_state, txn)
                 .await?
             {
                 if !plan.input_checks.is_empty() {

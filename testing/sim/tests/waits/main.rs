@@ -18,7 +18,6 @@ mod needless_conflicts;
 mod one_moment;
 mod one_snapshot;
 mod pair;
-mod partition_locks;
 mod preparations;
 mod progress;
 mod queues;

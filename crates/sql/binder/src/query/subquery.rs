@@ -109,8 +109,10 @@ impl Scope<'_> {
         let empty = Expr::Constant(types::Array::list(ty, Vec::new())?.into());
         // A stack of the arrays of a domain is not of that domain.
         let modifier = query.columns[0].modifier;
+        let is_kept =
+            self.resolver.domain_base(ty, modifier) != Some(ty) || self.keeps_old_choices();
         Ok(Typed {
-            modifier: modifier.filter(|_| self.resolver.domain_base(ty, modifier) != Some(ty)),
+            modifier: modifier.filter(|_| is_kept),
             collation: query.columns[0].collation.implicit().for_result(ty),
             ..Typed::new(Expr::Apply(Operation::Coalesce, vec![array, empty]), ty)
         })

@@ -27,12 +27,30 @@ impl Scope<'_> {
             Views::Running(bindings) => bindings.has_old_overloads,
             Views::Outside => self.made_with.is_some(),
             Views::Defining(_) => {
-                let is_old = self.made_with.is_some()
-                    || self.resolver.cluster_version() < base::ClusterVersion::V7;
+                let is_old = self.defines_as_of_old();
                 self.wording.has_old_overloads |= is_old;
                 is_old
             }
         }
+    }
+
+    /// Whether its text may choose an overload in this way, and so its values must keep the domains that they had.
+    pub(crate) fn keeps_old_choices(&self) -> bool {
+        let takes_a_domain =
+            |oid: &_| (self.resolver.routine(*oid)).is_some_and(|it| it.takes_a_domain());
+        self.resolver.keeps_old_results()
+            || match &self.views {
+                Views::Expanding(view) => {
+                    !view.tells_domains_apart && view.mentions.iter().any(takes_a_domain)
+                }
+                Views::Running(bindings) => bindings.has_old_overloads,
+                Views::Outside => self.made_with.is_some(),
+                Views::Defining(_) => self.defines_as_of_old(),
+            }
+    }
+
+    fn defines_as_of_old(&self) -> bool {
+        self.made_with.is_some() || self.resolver.cluster_version() < base::ClusterVersion::V7
     }
 }
 

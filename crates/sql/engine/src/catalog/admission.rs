@@ -8,7 +8,7 @@ use std::rc::Rc;
 use binder::definition::{Claim, Hold};
 use catalog::{Catalog, Gate, Oid, SearchPath};
 use coordinator::{IfHeld, Transaction};
-use planner::{Extent, Plan};
+use planner::Plan;
 
 use super::basis::Basis;
 use super::premises::Intent;
@@ -32,10 +32,10 @@ enum Fitness {
 }
 
 impl Draft {
-    fn admit(&mut self, extent: &Extent<'_>, path: &SearchPath, basis: Option<&Basis>) {
-        let (catalog, path) = (extent.plan.plan_context.catalog.clone(), path.clone());
+    fn admit(&mut self, plan: &Plan, path: &SearchPath, basis: Option<&Basis>) {
+        let (catalog, path) = (plan.plan_context.catalog.clone(), path.clone());
         self.has_read = true;
-        self.premises.note(extent, &Basis { catalog, path }, basis);
+        self.premises.note(plan, &Basis { catalog, path }, basis);
     }
 
     /// Whether its statements see another catalog than that of its snapshot.
@@ -124,15 +124,14 @@ impl Catalogs {
         draft: &mut Draft,
         txn: &Transaction,
     ) -> bool {
-        let extent = &plan.whole_extent();
         let is_admitted = !draft.sees_its_own()
             && !self.must_look_ahead(plan, draft, txn)
             && self
-                .awaited(extent, draft, &plan.plan_context.catalog, txn)
+                .awaited(plan, draft, &plan.plan_context.catalog, txn)
                 .is_empty()
             && draft.check_own_writes(plan, txn).is_ok();
         if is_admitted {
-            draft.admit(extent, path, None);
+            draft.admit(plan, path, None);
         }
         is_admitted
     }
@@ -142,20 +141,19 @@ impl Catalogs {
     pub async fn admit(
         &self,
         database: Oid,
-        (extent, path): (&Extent<'_>, SearchPath),
+        (plan, path): (&Plan, SearchPath),
         draft: &RefCell<Draft>,
         txn: &mut Transaction,
     ) -> Result<Admission, Failure> {
-        let plan = extent.plan;
         let basis = self.basis_of(database, (plan, path), draft, txn).await?;
-        draft.borrow().check_snapshot_suits(extent, &basis, txn)?;
+        draft.borrow().check_snapshot_suits(plan, &basis, txn)?;
         draft.borrow().check_own_writes(plan, txn)?;
         match self
-            .await_changes(database, (extent, &basis), draft, txn)
+            .await_changes(database, (plan, &basis), draft, txn)
             .await?
         {
             Fitness::Fit => {
-                draft.borrow_mut().admit(extent, &basis.path, Some(&basis));
+                draft.borrow_mut().admit(plan, &basis.path, Some(&basis));
                 Ok(Admission::Granted)
             }
             Fitness::PlanAgain => Ok(Admission::PlanAgain),
@@ -180,7 +178,7 @@ impl Catalogs {
     ) -> Result<Admission, Failure> {
         let basis = self.basis_of(database, (plan, path), draft, txn).await?;
         match self
-            .await_changes(database, (&plan.least_extent(), &basis), draft, txn)
+            .await_changes(database, (plan, &basis), draft, txn)
             .await?
         {
             Fitness::Fit | Fitness::Outdated(_) => Ok(Admission::Granted),
@@ -215,11 +213,10 @@ impl Catalogs {
     async fn await_changes(
         &self,
         database: Oid,
-        (extent, basis): (&Extent<'_>, &Basis),
+        (plan, basis): (&Plan, &Basis),
         draft: &RefCell<Draft>,
         txn: &mut Transaction,
     ) -> Result<Fitness, Failure> {
-        let plan = extent.plan;
         let must_look_ahead = self.must_look_ahead(plan, &draft.borrow(), txn);
         let mut known = match must_look_ahead {
             true => self.last_heard_of(database).await?,
@@ -227,7 +224,7 @@ impl Catalogs {
         };
         let mut has_waited = false;
         loop {
-            let mut awaited = self.awaited(extent, &draft.borrow(), &known, txn);
+            let mut awaited = self.awaited(plan, &draft.borrow(), &known, txn);
             if awaited.is_empty() {
                 break;
             }
@@ -244,7 +241,7 @@ impl Catalogs {
                     .table(then.oid)
                     .is_none_or(|now| !now.admits(then.version))
         };
-        let is_stale = extent.written().any(is_stale);
+        let is_stale = plan.written.iter().any(is_stale);
         if !is_stale && (!has_waited || Rc::ptr_eq(&known, &basis.catalog)) {
             return Ok(Fitness::Fit);
         }
@@ -252,7 +249,7 @@ impl Catalogs {
             txn.move_snapshot().await?;
             return Ok(Fitness::PlanAgain);
         }
-        if let Err(failure) = basis.check_plan(extent, &known) {
+        if let Err(failure) = basis.check_plan(plan, &known) {
             return Ok(Fitness::Outdated(failure));
         }
         if !is_stale {
@@ -282,13 +279,13 @@ impl Catalogs {
     /// The definitions that a transaction must lock before `plan` runs, by the gates in `catalog`.
     fn awaited(
         &self,
-        extent: &Extent<'_>,
+        plan: &Plan,
         draft: &Draft,
         catalog: &Catalog,
         txn: &Transaction,
     ) -> BTreeMap<Oid, Hold> {
-        let used = extent.used();
-        if !draft.writes_with(extent.plan, txn) {
+        let used = plan.used.iter().copied();
+        if !draft.writes_with(plan, txn) {
             let used = used.filter(|_| draft.waits_to_read());
             let locked = self.contested(draft, used, catalog, txn);
             let locked = locked.filter(|(_, gate)| gate.awaits_readers);
@@ -305,7 +302,7 @@ impl Catalogs {
                     .is_some_and(|it| !self.sessions.lets_pass(draft, it, catalog));
             is_needed && !draft.holds(&Claim::Object(*table), Hold::Write)
         };
-        let written = extent.written().map(|table| table.oid);
+        let written = plan.written.iter().map(|table| table.oid);
         holds.extend(written.filter(must_hold).map(|oid| (oid, Hold::Write)));
         holds
     }

@@ -11,7 +11,7 @@ use binder::definition::AccessChange;
 use catalog::{Catalog, Depth, Index, Meaning, Oid, Relation, SearchPath, Table};
 use coordinator::{CatalogEpoch, Plans, Transaction};
 use futures_util::future::LocalBoxFuture;
-use planner::Extent;
+use planner::Plan;
 
 use super::premises::{Occasion, check_meaning};
 use super::{Catalogs, Draft};
@@ -24,15 +24,15 @@ pub struct Basis {
 }
 
 impl Basis {
-    /// Fails unless a plan, were it bound in `later`, would suit the rows that this is the basis of.
-    pub(super) fn check_plan(&self, extent: &Extent<'_>, later: &Catalog) -> Result<(), Failure> {
-        for oid in extent.used() {
+    /// Fails unless `plan`, were it bound in `later`, would suit the rows that this is the basis of.
+    pub(super) fn check_plan(&self, plan: &Plan, later: &Catalog) -> Result<(), Failure> {
+        for &oid in &plan.used {
             let then = self.meaning_of(oid, Depth::Definition);
             check_meaning(oid, then.as_deref(), later)?;
             let Some((then, now)) = self.catalog.table(oid).zip(later.table(oid)) else {
                 continue;
             };
-            let is_written = extent.written().any(|it| it.oid == oid);
+            let is_written = plan.written.iter().any(|it| it.oid == oid);
             let has_moved = then.id != now.id && !base::planted!("follow-a-table-to-new-storage");
             if has_moved || (is_written && then.version < now.only_extended_since()) {
                 return Err(Failure::concurrent_definition(Some(then)));
@@ -50,7 +50,7 @@ impl Draft {
     /// `basis` is that of the statement's snapshot, without the transaction's own changes.
     pub(super) fn check_snapshot_suits(
         &self,
-        extent: &Extent<'_>,
+        plan: &Plan,
         basis: &Basis,
         txn: &Transaction,
     ) -> Result<(), Failure> {
@@ -58,12 +58,10 @@ impl Draft {
         if let Some(view) = self.view_in(txn)
             && !base::planted!("read-old-rows-under-a-new-definition")
         {
-            basis.check_plan(extent, &view.committed)?;
+            basis.check_plan(plan, &view.committed)?;
         }
-        match extent.used().find(|oid| own.newer_rows.contains(oid)) {
-            Some(oid) => Err(Failure::unseen_rows(
-                extent.plan.plan_context.catalog.table(oid),
-            )),
+        match plan.used.iter().find(|oid| own.newer_rows.contains(*oid)) {
+            Some(oid) => Err(Failure::unseen_rows(plan.plan_context.catalog.table(*oid))),
             None => Ok(()),
         }
     }

@@ -374,6 +374,16 @@ impl Rows {
 /// `None` if it needs none.
 fn opening_of(query: &Node, run: &mut Run) -> Option<Rc<Opening>> {
     let plan = &run.plan_context;
+    // At the default level a queue's worker takes whatever is free, and others are always changing that.
+    let is_locked = |table: &_| plan.locked.iter().any(|it| it.id == *table);
+    if run.locking.is_some()
+        && !plan.locked.is_empty()
+        && !plan.waits_for_rows
+        && !plan.reentry.lends_snapshot
+        && plan.read.iter().all(is_locked)
+    {
+        return None;
+    }
     let awaited = if plan.takes_rows || !plan.locked.is_empty() {
         // An old snapshot would fail its locks.
         Awaited::Nothing

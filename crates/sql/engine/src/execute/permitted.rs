@@ -3,9 +3,9 @@
 use std::ops::Deref;
 use std::rc::Rc;
 
-use coordinator::{Isolation, Transaction};
-use planner::{Inputs, Plan, Root};
-use types::{SqlError, Value};
+use coordinator::Transaction;
+use planner::{Plan, Root};
+use types::SqlError;
 
 use super::{Executor, Parameters};
 use crate::authorization::Planned;
@@ -82,25 +82,13 @@ impl Executor {
         session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<Option<Permitted>, Failure> {
-        self.admit_run((plan, &[]), true, session_state, txn).await
+        self.admit_in_routine(plan, true, session_state, txn).await
     }
 
     /// The same. `may_replan` is false if the routine must keep to its caller's catalog.
     pub(super) async fn admit_in_routine(
         &self,
         plan: Rc<Plan>,
-        may_replan: bool,
-        session_state: &SessionState,
-        txn: &mut Transaction,
-    ) -> Result<Option<Permitted>, Failure> {
-        self.admit_run((plan, &[]), may_replan, session_state, txn)
-            .await
-    }
-
-    /// The same, for a plan that will be run only with these parameters. It may wait for fewer tables.
-    pub(crate) async fn admit_run(
-        &self,
-        (plan, parameters): (Rc<Plan>, &[Value]),
         may_replan: bool,
         session_state: &SessionState,
         txn: &mut Transaction,
@@ -144,15 +132,8 @@ impl Executor {
         {
             return Ok(Some(Permitted::noted(plan, session_state)));
         }
-        let now = session_state.block_time.get();
-        // If it passed a partition's lock, a snapshot that cannot move would fail its next write there.
-        let keeps_snapshot = txn.isolation() != Isolation::ReadCommitted && !txn.has_fences();
-        let extent = match keeps_snapshot && session_state.is_in_block {
-            true => plan.whole_extent(),
-            false => plan.extent(Inputs { parameters, now }),
-        };
-        let database = session_state.database_oid;
-        let admission = Box::pin(catalogs.admit(database, (&extent, path), draft, txn)).await?;
+        let admission =
+            Box::pin(catalogs.admit(session_state.database_oid, (&plan, path), draft, txn)).await?;
         Ok((admission == Admission::Granted).then(|| Permitted::noted(plan, session_state)))
     }
 }

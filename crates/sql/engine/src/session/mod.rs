@@ -295,6 +295,7 @@ impl Session {
     /// The client is being answered, so there is no going back to any checkpoint.
     pub fn note_answered(&mut self) {
         self.session_state.draws.take();
+        self.session_state.calls.client_cursors.settle_held();
         self.predecessor = None;
         self.transaction
             .iter_mut()

@@ -156,24 +156,17 @@ impl Load {
 impl Write {
     /// Its table, and every other that it may write, lock or look into for a foreign key.
     pub fn reach(&self, catalog: &Catalog) -> Vec<Rc<Table>> {
-        let Some(routing) = &self.routing else {
-            return self.reach_of(&self.target, catalog);
-        };
-        let reached = routing
-            .partitions
-            .iter()
-            .flat_map(|it| self.reach_of(&it.0, catalog));
-        let own = catalog.with_descendants(&self.target.table);
-        own.cloned().chain(reached).collect()
-    }
-
-    /// The same, for the rows that one table stores.
-    pub(crate) fn reach_of(&self, target: &Target, catalog: &Catalog) -> Vec<Rc<Table>> {
-        match &self.method {
+        let reach_of = |target: &Target| match &self.method {
             Method::Mutate(it) if it.mutation.echo != Echo::Before => vec![target.table.clone()],
             Method::Insert(Insert { upsert: None, .. }) => target.with_parents(),
             _ => target.with_relatives(catalog),
-        }
+        };
+        let Some(routing) = &self.routing else {
+            return reach_of(&self.target);
+        };
+        let reached = routing.partitions.iter().flat_map(|it| reach_of(&it.0));
+        let own = catalog.with_descendants(&self.target.table);
+        own.cloned().chain(reached).collect()
     }
 }
 

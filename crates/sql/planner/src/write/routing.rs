@@ -4,7 +4,6 @@
 //! becomes of one row goes by its [`Home`]: that table itself, or one of its partitions.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use base::Key;
@@ -19,13 +18,6 @@ pub struct Routing {
     may_move_rows: bool,
     /// For each of the router's leaves, its target and its [arbiters](Home::arbiters).
     pub(super) partitions: Vec<(Target, Vec<Option<Index>>)>,
-}
-
-impl Routing {
-    /// The columns that tell a row's partition.
-    pub(crate) fn key_columns(&self) -> BTreeSet<usize> {
-        self.router.key_columns()
-    }
 }
 
 /// The table that stores a row.

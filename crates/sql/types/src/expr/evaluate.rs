@@ -108,23 +108,24 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
             (Operation::Guarded(..) | Operation::EachGuarded, [value, guards @ ..]) => {
                 self.guarded(operation, value, guards)
             }
-            (Operation::Cast(_), [text, now @ Expr::Apply(..), zone]) => {
-                self.read_time(operation, [text, now, zone])
-            }
+            (
+                Operation::Cast(crate::Type::Date | crate::Type::Timestamp),
+                [text, now @ Expr::Apply(..), zone],
+            ) => self.read_time(operation, [text, now, zone]),
             _ => self.apply_eagerly(operation, operands),
         }
     }
 
-    /// Asks for the time only if the text needs it, as `today` does. An index's function has no clock.
+    /// Asks for the time unless the text means the same in every session. An index's function has no clock,
+    /// and so is refused `today`, and `05/06/2026`, which it would read in its own order.
     #[inline(never)]
     fn read_time(&self, cast: Operation, [text, now, zone]: [&Expr; 3]) -> Result<Value, SqlError> {
-        let operands = self.pair(text, zone)?.map(Expr::Constant);
-        match self.apply_eagerly(cast, &operands) {
-            Err(error) if error.state == crate::SqlState::FEATURE_NOT_SUPPORTED => {
-                let [text, zone] = operands;
-                self.apply_eagerly(cast, &[text, now.clone(), zone])
-            }
-            outcome => outcome,
+        let [text, zone] = self.pair(text, zone)?;
+        let is_plain = text.is_null() || text.as_text().is_some_and(begins_with_an_iso_date);
+        let (text, zone) = (Expr::Constant(text), Expr::Constant(zone));
+        match is_plain {
+            true => self.apply_eagerly(cast, &[text, zone]),
+            false => self.apply_eagerly(cast, &[text, now.clone(), zone]),
         }
     }
 
@@ -423,4 +424,12 @@ impl Comparison {
             Self::GreaterOrEqual => order.is_ge(),
         }))
     }
+}
+
+/// Whether it is `YYYY-MM-DD`, and then at most a time of day.
+fn begins_with_an_iso_date(text: &str) -> bool {
+    let shape = text
+        .bytes()
+        .map(|it| if it.is_ascii_digit() { b'0' } else { it });
+    shape.clone().take(10).eq(*b"0000-00-00") && shape.skip(10).all(|it| b"0 :.TZ+-".contains(&it))
 }

@@ -22,7 +22,7 @@ use base::{Timestamp, TxnId};
 use binder::definition::{Claim, Hold};
 use catalog::{Catalog, Depth, Meaning, Oid, Permit, Sequence, Terms, Version};
 use imbl::{OrdMap, Vector};
-use planner::{Extent, Plan};
+use planner::Plan;
 use smallvec::SmallVec;
 
 use super::Draft;
@@ -160,14 +160,12 @@ impl Draft {
 }
 
 impl Premises {
-    /// Records all that a run rests on. `basis` is given if it was bound in another catalog than that.
-    pub(super) fn note(&mut self, extent: &Extent<'_>, bound: &Basis, basis: Option<&Basis>) {
-        let plan = extent.plan;
+    /// Records all that `plan` rests on. `basis` is given if it was bound in another catalog than that.
+    pub(super) fn note(&mut self, plan: &Plan, bound: &Basis, basis: Option<&Basis>) {
         self.may_read_any_table |= plan.plan_context.reentry.lends_snapshot;
         let resolved = &plan.permit.needs().resolved;
         let named = resolved.iter().map(|(oid, it)| (*oid, it.depth()));
-        let named = named.filter(|(oid, _)| !extent.spares(*oid));
-        let reached = extent.written().map(|it| (it.oid, Depth::Definition));
+        let reached = plan.written.iter().map(|it| (it.oid, Depth::Definition));
         for (oid, depth) in named.chain(reached) {
             if self.used.get(&oid).is_some_and(|it| it.depth() >= depth) {
                 continue;
@@ -186,7 +184,7 @@ impl Premises {
             let met_gate = bound.catalog.gate(oid.of_readers_gate()).map(|it| it.since);
             self.used.insert(oid, Used { meaning, met_gate });
         }
-        for table in extent.written() {
+        for table in &plan.written {
             if !self.has_written(table.oid) {
                 self.written.push((table.oid, table.version));
             }

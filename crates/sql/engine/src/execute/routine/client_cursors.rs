@@ -2,7 +2,7 @@
 //!
 //! Such a cursor goes only forward, and keeps no row that it has given. So while any statement may be
 //! retried, each use of one is logged with what would take it back. A held cursor outlives a transaction
-//! that its client is told to run again, so the uses of those are logged for the whole transaction.
+//! that its client is told to run again, so the uses of those are logged until it has been answered.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
@@ -107,8 +107,8 @@ impl ClientCursors {
         }
     }
 
-    /// For a commit or a savepoint, since what those rows led to may now stand, and for a rollback, which
-    /// leaves a cursor where it is.
+    /// For an answer, a commit or a savepoint, since what those rows led to may now stand, and for a
+    /// rollback, which leaves a cursor where it is.
     pub fn settle_held(&self) {
         self.held_uses.take();
     }

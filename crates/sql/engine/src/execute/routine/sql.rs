@@ -202,6 +202,11 @@ impl Nest<'_> {
             let mut arguments = vec![Variable::new(Value::Null, state_type.clone())];
             let types = invocation.input_domains.iter().zip(&invocation.types);
             for ((mut input, from), (domain, ty)) in inputs.into_iter().zip(types) {
+                // Version 6 takes a first input for its state as it is.
+                if awaits_first && !is_present {
+                    arguments.push(Variable::new(input, ValueType::from(from)));
+                    continue;
+                }
                 if is_present || !(is_skipped || input.is_null()) {
                     input = (self.convert((input, ValueType::new(from, *domain)), ty)).await?;
                 }

@@ -27,3 +27,6 @@ And a client that waits after every `Bind` would get `40001` where its statement
 In 100 asyncpg stories beside PostgreSQL 15, three such conflicts were the only differences.
 
 **For users.** Fetch a row at once, or use `DECLARE`.
+
+**What a tester found of its cost.** Such a portal counts as an open cursor even after its last row, so a later `MERGE` can get a needless `40001`, as it did in 0.4.0. A `Bind` and `Flush` outside a block begin one, so a `VACUUM` before the `Sync` gets `25001`.
+If a view is given `FOR UPDATE` after its query was parsed, the `Bind` takes those locks.

@@ -29,4 +29,5 @@ In 100 asyncpg stories beside PostgreSQL 15, three such conflicts were the only 
 **For users.** Fetch a row at once, or use `DECLARE`.
 
 **What a tester found of its cost.** Such a portal counts as an open cursor even after its last row, so a later `MERGE` can get a needless `40001`, as it did in 0.4.0. A `Bind` and `Flush` outside a block begin one, so a `VACUUM` before the `Sync` gets `25001`.
+A portal that is bound just before a `BEGIN` in its batch is not opened, and still shows later commits.
 If a view is given `FOR UPDATE` after its query was parsed, the `Bind` takes those locks.

@@ -203,14 +203,13 @@ impl Nest<'_> {
             let types = invocation.input_domains.iter().zip(&invocation.types);
             for ((mut input, from), (domain, ty)) in inputs.into_iter().zip(types) {
                 // Version 6 takes a first input for its state as it is.
+                let mut ty = ty.clone();
                 if awaits_first && !is_present {
-                    arguments.push(Variable::new(input, ValueType::from(from)));
-                    continue;
+                    ty = from.into();
+                } else if is_present || !(is_skipped || input.is_null()) {
+                    input = (self.convert((input, ValueType::new(from, *domain)), &ty)).await?;
                 }
-                if is_present || !(is_skipped || input.is_null()) {
-                    input = (self.convert((input, ValueType::new(from, *domain)), ty)).await?;
-                }
-                arguments.push(Variable::new(input, ty.clone()));
+                arguments.push(Variable::new(input, ty));
             }
             if is_skipped {
                 continue;

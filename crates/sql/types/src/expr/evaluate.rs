@@ -108,25 +108,30 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
             (Operation::Guarded(..) | Operation::EachGuarded, [value, guards @ ..]) => {
                 self.guarded(operation, value, guards)
             }
-            (
-                Operation::Cast(crate::Type::Date | crate::Type::Timestamp),
-                [text, now @ Expr::Apply(..), zone],
-            ) => self.read_time(operation, [text, now, zone]),
+            (Operation::Cast(to), [text, now @ Expr::Apply(..), zone]) => {
+                self.read_time(to, [text, now, zone])
+            }
             _ => self.apply_eagerly(operation, operands),
         }
     }
 
-    /// Asks for the time unless the text means the same in every session. An index's function has no clock,
-    /// and so is refused `today`, and `05/06/2026`, which it would read in its own order.
+    /// An index's function has no clock, and the default settings. So asking for the time refuses it any input
+    /// that its writer's session may read otherwise, such as `05/06/2026`. A constant is read as a literal is.
     #[inline(never)]
-    fn read_time(&self, cast: Operation, [text, now, zone]: [&Expr; 3]) -> Result<Value, SqlError> {
+    fn read_time(&self, to: crate::Type, [text, now, zone]: [&Expr; 3]) -> Result<Value, SqlError> {
+        let is_constant = matches!(text, Expr::Constant(_));
         let [text, zone] = self.pair(text, zone)?;
-        let is_plain = text.is_null() || text.as_text().is_some_and(begins_with_an_iso_date);
-        let (text, zone) = (Expr::Constant(text), Expr::Constant(zone));
-        match is_plain {
-            true => self.apply_eagerly(cast, &[text, zone]),
-            false => self.apply_eagerly(cast, &[text, now.clone(), zone]),
+        let is_plain = matches!(to, crate::Type::Date | crate::Type::Timestamp)
+            && (text.is_null() || text.as_text().is_some_and(begins_with_an_iso_date));
+        let (cast, operands) = (Operation::Cast(to), [text, zone].map(Expr::Constant));
+        if is_constant || is_plain {
+            match self.apply_eagerly(cast, &operands) {
+                Err(error) if error.state == crate::SqlState::FEATURE_NOT_SUPPORTED => {}
+                outcome => return outcome,
+            }
         }
+        let [text, zone] = operands;
+        self.apply_eagerly(cast, &[text, now.clone(), zone])
     }
 
     #[inline(never)]

@@ -19,9 +19,32 @@ The rest are by `bench/feed --style idempotent --seconds 8 --clients 2048`.
 | with a feed and a following backup | 121,147; 123,255; 119,594 | 108,014; 109,718; 105,789 | **11% fewer** |
 | p99 of that feed's lag, in ms | 297; 311; 301 | 1,860; 2,261; 1,802 | **six times as long** |
 
-Which fixes cost `interactive` its tenth was not traced. One connection's pipeline into a published table is [30 times slower](change-log.md#what-it-costs). On 1 GiB, `53100` comes at 246,000 rows, against 352,000.
+The first three were timed again at bd428135, by the same method, on a noisier host. A few lines about casts and aggregates have changed since.
 
-## Checks
+| workload | 0.4.0 | bd428135 | medians |
+|---|---|---|---|
+| idempotent | 95,097; 78,980; 86,768 | 76,599; 81,215; 88,228 | 6% fewer, within 0.4.0's range |
+| wallet | 40,665; 38,427; 40,630 | 36,891; 38,522; 39,107 | 5% fewer, within 0.4.0's range |
+| interactive | 27,730; 25,237; 28,130 | 22,522; 23,438; 24,529 | **15% fewer** |
+
+Which fixes slowed `interactive` was not traced. One connection's pipeline into a published table is [30 times slower](change-log.md#what-it-costs). On 1 GiB, `53100` comes at 246,000 rows, against 352,000.
+
+## The last checks
+
+A checker who wrote none of the fixes ran each once, on bd428135. After that the product changed only in two functions: `read_time`, for constants, and `fold`, to shorten it.
+
+| check | result |
+|---|---|
+| the promises for 30 minutes, with followers, seed 595194, at a load that fell from 125 to 12 | 137 faults and 894,198 transactions that succeeded. Every verdict of safety held, and 42 in all. **`answers` was [broken](bugs/kx-long-pipelines-in-the-check.md)** 684 times in 1,244,535. All 200 that were listed are long pipelines: 172 in the first two minutes, and some as late as the twenty-first. `causes`, `in-time`, `deadlocks` and `cancels` were missed, only in the first two minutes |
+| the promises for 8 minutes, with 64 data nodes, 8 coordinators and 10 million accounts, seed 428338 | 48 faults and 208,727 transactions that succeeded. All 20 verdicts that it tries held |
+| power cuts, seed 110876, at a load of 125 | **Failed in round 11 of 20**, by [an open bug that 0.4.0 has too](bugs/healthy-while-a-copy-is-empty.md). Five first starts and ten rounds lost nothing |
+| a rolling upgrade from the real 0.4.0, back and forward again, with a feed, a following backup and crashes | Passed, with 30,317 commits and 61 exact audits |
+| the testers' 305 cases of 0.4.0, at a load of 60 to 125 | 303 passed. One has the old command of a manual page, and the project's copy of it has the new one. **`the_plans_of_short_statements_stay_within_memory` ran out of time**, with no node over its memory. Whether load explains that is not known |
+| 6,010 fresh seeds of the simulator, run by a developer, where 50,000 were wanted | **Two failed.** In 1799532986560844, a feed's client got `57P03` while its coordinator was cut off. That is documented for a login, so the check may be at fault. In 1799533587927273, a data node restarted 0.17 s after another node and an oracle were cut off for good, and its shards waited. That looks like [a known wait](bugs/waits-of-membership.md). Neither was traced further |
+
+The newest testers all found bugs, and those who tried the newest fixes found that most had brought one. Those were mended, undone or listed. So the known issues are a sample.
+
+## Earlier checks
 
 | check | on | result |
 |---|---|---|
@@ -47,6 +70,17 @@ No record of clients is held against most promises about operators' commands, se
 - 7812a064 stops a story from spinning. A second reader found it as strict.
 - The search of migrations under feeds draws no unique index after a write for a copy that omits `USING`, since that bug is open.
 - ed8eee62 lets the simulated copy take the null at which a rewrite parks a unique value. A second reader found it as strict in all else.
-- Since ce875313 the check of the promises, the power cuts and the timing have not been repeated. The rolling upgrade last passed on 67c68c54. The early refusal above is [mended](bugs/crowd-refused-a-sweep-early.md).
-- No tester has reported on d59af9f1, cbe7d949, 67c68c54 or 2256cf62. b8982d18 changed an older test, with no second reader.
-- Each open bug whose file says that it has no test yet needs an expected failure. So do the limits of [setting copies aside](bugs/recover-erases-a-lost-historys-commits.md).
+- No new tester has run 9be9109c, 0ddfb75b, f0f3606f, 3015b290 or a5646d90.
+- 2025cfc3 changes the protocol of sequences with a proof and planted bugs, and no model. The model of setting copies aside was extended after its code, and lacks the other holders.
+- These open bugs have no expected failure: four rows of [a domain's details](bugs/calls-that-miss-a-domains-details.md), most of what remains of [a lost history](bugs/recover-erases-a-lost-historys-commits.md#what-remains), [a repeated restore](bugs/small-disks-still-fill.md), and what remains of [a handover's gap](bugs/handover-beside-a-slow-oracle-skips-a-number.md#what-remains).
+- The first quarter of the SQL scripts failed once on the branch of 8fa7f106, at a high load, and its message was lost. It is not traced: 23 further runs passed, as have the gate's.
+- A tester's run of the promises on ee3c0980, with seed 381492 at a load of 70, broke `answers`: 16 pipelines took 32 to 75 s. It was not repeated on a quiet machine.
+
+## Leads
+
+Each was seen by a tester, and not followed.
+
+- An upsert through a view gets `55000` on a row that the view hides, where PostgreSQL succeeds.
+- A procedure that moved 5,000 wide rows between partitions had not ended in 60 s, under load.
+- One subscriber stopped with "integer out of range" after a rewrite, perhaps since a parked value overflowed a generated column. It followed 0.4.0.
+- An unquoted `SET app.password = word` shows in the views and in the slow log.

@@ -21,4 +21,4 @@ Two lone requests were as slow:
 
 The revocation was one that evicts a holder after 5 s. It took 5.65 s, and its commit 0.45 s, while others that met no lock took 0.2 to 1.1 s in all.
 
-**What is left.** The verdict cannot tell a slow pipeline from a stuck one, and has not been changed. It [held on a quiet machine](../checks-of-0.4.1.md#checks).
+**What is left.** The verdict cannot tell a slow pipeline from a stuck one, and has not been changed. It [held on a quiet machine](../checks-of-0.4.1.md#earlier-checks), and was broken in [the last checks](../checks-of-0.4.1.md#the-last-checks).

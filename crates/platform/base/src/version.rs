@@ -17,8 +17,10 @@ impl ClusterVersion {
     pub const FIRST: Self = VersionRange::THIS_BUILD.oldest;
     /// Builds before this one spoke a single version.
     pub const FIRST_IN_A_RANGE: Self = Self(4);
-    /// What each version introduced is in docs/internals/formats.md.
+    /// That of release 0.4.1, and the oldest that this build serves in.
     pub const V7: Self = Self(7);
+    /// That of release 0.5.0. What it introduced is in docs/internals/formats.md.
+    pub const V8: Self = Self(8);
 }
 
 /// The cluster versions that one build can serve in.
@@ -29,7 +31,7 @@ pub struct VersionRange {
 }
 
 impl VersionRange {
-    pub const THIS_BUILD: Self = Self::new(6, 7);
+    pub const THIS_BUILD: Self = Self::new(7, 8);
 
     pub const fn new(oldest: u8, newest: u8) -> Self {
         let (oldest, newest) = (ClusterVersion(oldest), ClusterVersion(newest));

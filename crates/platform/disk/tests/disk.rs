@@ -119,7 +119,7 @@ fn a_folder_of_an_earlier_format_is_taken_up_and_marked_so_that_its_own_version_
         assert_eq!(fs::read_to_string(&mark).unwrap(), earlier);
         drop(in_use);
         Folder::claim(folder.path()).unwrap();
-        assert_eq!(fs::read(mark).unwrap(), b"ledgerline folder, format 6\n");
+        assert_eq!(fs::read(mark).unwrap(), b"ledgerline folder, format 7\n");
     }
 }
 

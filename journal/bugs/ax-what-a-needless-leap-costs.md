@@ -14,7 +14,7 @@ has heard is up to half a second old, so it can show that a copy is behind, and 
 
 A recovery that loses nothing, or goes back to one moment, keeps a drop and its tombstone together. So from cluster version 7 a tombstone bears its transaction's start, and is void only if a later `--keep-later` may have torn it.
 Nothing is purged behind the fence, when that is not yet known. After `--keep-later` only the catalog could tell, which a shard cannot read.
-So that command ends with one transaction, which writes new tombstones (`engine/src/catalog/reclaim.rs`). It takes only storage that has a tombstone or was named when every shard was last whole, and that no definition names now.
+So that command ends with one transaction, which writes new tombstones (`catalog_store/src/reclaim.rs`). It takes only storage that has a tombstone or was named when every shard was last whole, and that no definition names now.
 A table that is being created is in neither set, so this is no sweep. Space is still kept if the command is killed in its last second, or a table was both created and dropped while the tombstones' last copy was behind.
 
 **Test.** `whole_books::a_copy_that_kept_up_loses_no_commit_and_skips_no_number`, and `lost_definitions::a_table_that_was_dropped_just_before_a_recovery_gives_up_its_space` with the story after it.

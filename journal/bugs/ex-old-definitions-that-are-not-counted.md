@@ -13,7 +13,7 @@ They are now bounded, but the refusal at that bound can still fall on another se
 Only the [watch on the whole process](../../docs/reference/limits.md) saw them, and the `53200` that it gives may fall on anybody.
 
 **Fix.** It was thought that this needed a charge on an idle session. But many sessions may share one version, so the version is what counts. Whenever a thread loads a catalog, it takes a weak reference to each definition that this replaces,
-and charges the coordinator's pool for those that are still alive, whoever keeps them (`engine/src/catalog/outdated.rs`).
+and charges the coordinator's pool for those that are still alive, whoever keeps them (`catalog_store/src/outdated.rs`).
 
 Counting alone would have let the keepers fill the pool, and so have failed others sooner than before. So once such versions take as much as one database may, a block is refused if it opens a cursor, or writes tables whose definitions take over 16 KiB.
 One old catalog, such as a dump's, cannot reach that bound. The cache's own earlier epochs go at an eighth of it.

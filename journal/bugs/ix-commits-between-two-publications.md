@@ -11,7 +11,7 @@ Status: mended
 **Fix.** A slot remembers since when each name has been found (`changefeed/src/sightings.rs`). While no publication has that name, any write in the database ends the feed with `42704`, as in PostgreSQL.
 A new name inherits that duty for the tables of those that it replaces. To send the write was rejected: it has no change log, and nothing says what the consumer wanted then.
 
-Every write must then leave a trace. So the commit that first takes a publication's name out of use sets a flag in the catalog, under which a transaction logs the tables whose versions might hide its writes (`engine/src/catalog/logging.rs`).
+Every write must then leave a trace. So the commit that first takes a publication's name out of use sets a flag in the catalog, under which a transaction logs the tables whose versions might hide its writes (`catalog_store/src/logging.rs`).
 
 **What failed.** The first fix counted only the tables of the new publication, and only versions. It missed a row that came and went, a write after a rewrite, and a table that the new publication lacked.
 Reading it again showed more: a write beside any definition while another publication existed, one just before `CREATE PUBLICATION` or `DROP TABLE` in its transaction, and another publication renamed into the gap.

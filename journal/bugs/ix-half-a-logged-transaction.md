@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** The debit was logged and the credit was not, and the decoder takes one record of a table for all. For a transaction with definitions, the commit's check only compared the publications at its start and at its end. Reading found one more loss: a row could be logged before its table's definition, if the first publication came between them.
 
-**Fix.** Every record of a row notes its table, and a published table that is both logged and unlogged fails the commit with `40001`. For a transaction with definitions, the check goes through the catalogs that the decoder will, and asks of each unlogged write whether it is published there (`engine/src/catalog/logging.rs`). Going on logging a table once begun would spare the retry, but plans are shared and fix whether a table is logged.
+**Fix.** Every record of a row notes its table, and a published table that is both logged and unlogged fails the commit with `40001`. For a transaction with definitions, the check goes through the catalogs that the decoder will, and asks of each unlogged write whether it is published there (`catalog_store/src/logging.rs`). Going on logging a table once begun would spare the retry, but plans are shared and fix whether a table is logged.
 
 **Cost.** Those transactions must be retried.
 

@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** A feed replays a log under the catalog of its commit. The commit checked only the tables that it had not logged.
 
-**Fix.** A transaction notes each version of a publication under which it logs, and gets `40001` if one of its tables is no longer given in the same way (`engine/src/catalog/seen_publications.rs`).
+**Fix.** A transaction notes each version of a publication under which it logs, and gets `40001` if one of its tables is no longer given in the same way (`catalog_store/src/seen_publications.rs`).
 To put the publications in each log would spare the retry, and would cost every commit.
 
 **Cost.** That `40001`, which PostgreSQL does not give.

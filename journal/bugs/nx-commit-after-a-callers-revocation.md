@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** A commit judged only the permit of the statement that wrote, and `EXECUTE` on the routines that were on the stack at that moment.
 
-**Fix.** All the permits of one client's statement are gathered, with every call that it makes. From its first write or definition, the commit rests on them all (`engine/src/catalog/premises/statement.rs`).
+**Fix.** All the permits of one client's statement are gathered, with every call that it makes. From its first write or definition, the commit rests on them all (`catalog_store/src/premises/statement.rs`).
 
 **Cost.** Each statement keeps a short list. A routine's commit can be refused for a right that only a read beside its write needed.
 

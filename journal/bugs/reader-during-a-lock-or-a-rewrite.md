@@ -18,10 +18,10 @@ A rewrite moves the rows to new storage, where no shard can tell whether they ar
 | Let the commit through if the holder wrote nothing | [Wrong](bx-lock-table-fails-a-reader.md): a price may have been changed just before the lock |
 | **Move the snapshot past the holder, if all that was read still holds there** | Chosen. The transaction could then as well have begun after the holder's commit |
 
-For a `LOCK`, that is tried at the transaction's first write (`engine/src/catalog/refresh.rs`). A read set has only rows, so it is not tried if the transaction may have learned anything else
+For a `LOCK`, that is tried at the transaction's first write (`catalog_store/src/refresh.rs`). A read set has only rows, so it is not tried if the transaction may have learned anything else
 that a wait would have changed: if it has read the clock or used a sequence, or if any definition has changed. What a client learns outside the database, after a read that did not wait, is as old as it was.
 
-For a rewrite, the reads are made again in the old storage and in the new, and their values compared (`engine/src/catalog/copied_reads.rs`). From then on they count as reads of the new storage.
+For a rewrite, the reads are made again in the old storage and in the new, and their values compared (`catalog_store/src/copied_reads.rs`). From then on they count as reads of the new storage.
 Both are the same read refresh as before, with no new message.
 
 **Why it was undone.** A tester found three wrong answers in it. `statement_timestamp()` in the first write, and any clock that was read during a rewrite, dated a row before the holder's cutoff, though it committed afterwards.

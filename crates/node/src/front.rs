@@ -171,7 +171,12 @@ impl Shared {
         map: placement::Client,
     ) -> Service {
         let settings = self.settings.clone();
-        let recorder = self.statistics.join(host, links, &map);
+        let peers = crate::statistics_peers::Coordinators {
+            threads: self.statistics.clone(),
+            links: links.clone(),
+            placement: map.clone(),
+        };
+        let recorder = self.statistics.join(host, Box::new(peers));
         let engine = engine::Engine::new(
             host,
             coordinator,

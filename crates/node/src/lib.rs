@@ -34,6 +34,7 @@ mod register;
 mod repair;
 mod rival_copies;
 mod saved_map;
+mod statistics_peers;
 mod stop;
 
 pub use admin::{

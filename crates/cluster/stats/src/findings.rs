@@ -108,7 +108,7 @@ impl State {
 }
 
 impl Findings {
-    pub(crate) fn add(&mut self, other: Self) {
+    pub fn add(&mut self, other: Self) {
         let Self {
             load,
             sessions,

@@ -29,7 +29,7 @@ mod traffic;
 pub use activity::{Activity, Client, Ending, Outcome};
 pub use counts::{DatabaseCounts, Load, RelationCounts, StatementCounts};
 pub use findings::{Findings, SessionRow, Signal, State, Topic};
-pub use gather::Threads;
+pub use gather::{Peers, Threads};
 pub use histogram::Histogram;
 pub use pid::Pid;
 pub use recorder::Recorder;

@@ -17,7 +17,7 @@ impl Pid {
         self.0 as u16
     }
 
-    pub(crate) fn may_be_at(self, coordinator: NodeId) -> bool {
+    pub fn may_be_at(self, coordinator: NodeId) -> bool {
         self == Self::new(coordinator, self.seat())
     }
 }

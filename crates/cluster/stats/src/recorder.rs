@@ -21,7 +21,7 @@ const MAX_STATEMENTS: usize = 2000;
 
 pub struct Recorder {
     pub(crate) host: Host,
-    peers: Peers,
+    peers: Box<dyn Peers>,
     pub(crate) sessions: RefCell<BTreeMap<Pid, Weak<Activity>>>,
     pub(crate) totals: RefCell<Totals>,
 }
@@ -46,7 +46,7 @@ struct Entry {
 }
 
 impl Recorder {
-    pub(crate) fn new(host: &Host, peers: Peers) -> Self {
+    pub(crate) fn new(host: &Host, peers: Box<dyn Peers>) -> Self {
         Self {
             host: host.clone(),
             peers,
@@ -56,7 +56,7 @@ impl Recorder {
     }
 
     pub fn coordinator(&self) -> NodeId {
-        self.peers.placement.membership().node
+        self.peers.own_node()
     }
 
     /// Asks every thread of every coordinator.

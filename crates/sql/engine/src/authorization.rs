@@ -18,10 +18,10 @@ use std::rc::Rc;
 
 use base::Instant;
 use catalog::{Actor, Catalog, Extent, Object, Oid, Permit, Privileges, Use};
+use catalog_store::{Admission, Catalogs, PRIVILEGE_LEASE};
 use coordinator::{CatalogEpoch, Isolation, Transaction};
 use types::{Provenance, SqlError, SqlState};
 
-use crate::catalog::{Admission, Catalogs, PRIVILEGE_LEASE};
 use crate::{Failure, SessionState};
 
 /// What a session knows about privileges, beyond its transaction's snapshot.

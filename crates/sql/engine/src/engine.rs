@@ -7,13 +7,12 @@ use std::sync::Arc;
 
 use base::effort::memory::growth_of;
 use base::{Host, SharedCell, Timestamp};
+use catalog_store::{Admission, Catalogs, Draft, Limits, Occupancy};
 use coordinator::{CatalogEpoch, Coordinator, Transaction};
 use types::time::Style;
 use types::wire::Format;
 use types::{Array, SqlError, SqlState, Type, Value, wire};
 
-use crate::catalog::Occupancy;
-use crate::catalog::{Admission, Catalogs, Draft};
 use crate::execute::{Executor, Permitted, Reading, Run};
 use crate::lift::{Lifted, lift};
 use crate::prepared::{StatementCache, kept_bytes, script};
@@ -96,7 +95,11 @@ impl Engine {
                     host,
                     &coordinator,
                     &placement,
-                    (&settings, &memory),
+                    Limits {
+                        batch_rows: settings.max_batch_rows,
+                        max_catalog_bytes: settings.max_catalog_bytes,
+                        memory: &memory,
+                    },
                     first_locale,
                     Executor::interpreter(itself.clone()),
                 ),
@@ -309,8 +312,12 @@ impl Engine {
                 Ok(planned) => planned,
                 Err(failure) => {
                     let catalogs = &self.executor.catalogs;
-                    Box::pin(catalogs.excuse_by_fence(failure, invocation.session_state, txn))
-                        .await?;
+                    Box::pin(
+                        invocation
+                            .session_state
+                            .excuse_by_fence(failure, catalogs, txn),
+                    )
+                    .await?;
                     continue;
                 }
             };

@@ -5,14 +5,14 @@ use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
 use base::Timestamp;
-use catalog::{Actor, Catalog, Namespace, Oid, SearchPath};
+use catalog::{Catalog, Namespace, Oid};
+use catalog_store::{Draft, Intent, Outlook};
 use coordinator::Transaction;
 use parser::ast::{Access, IsolationLevel};
 use types::time::{self, Style};
 use types::{SqlError, SqlState, Value};
 
 use crate::authorization::Clearance;
-use crate::catalog::{Draft, Intent};
 use crate::effects::Effects;
 use crate::execute::{Attempt, Deferred, Draws, LateRows, Sequences, Watches};
 use crate::variables::Variables;
@@ -154,18 +154,6 @@ impl SessionState {
             ..Style::clone(&self.variables.style())
         }
     }
-}
-
-/// All of a connection that can change what a statement means.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Outlook {
-    pub database: Oid,
-    /// Its roles decide which schemas are searched, and whether the plan may run.
-    pub actor: Actor,
-    pub search_path: SearchPath,
-    /// A literal may leave out its time zone.
-    pub style: Arc<str>,
-    pub rules: catalog::Rules,
 }
 
 /// Whom a [`RowSink`]'s rows are for.

@@ -6,7 +6,7 @@
 //! remembers what they made, so that a statement seen before starts at the last. So does one that
 //! differs from it only in the literals that `lift` takes out.
 //!
-//! A [`Session`] holds one connection's transaction and variables. `catalog` keeps each database's
+//! A [`Session`] holds one connection's transaction and variables. `catalog_store` keeps each database's
 //! definitions as rows, and changes them beside running writers.
 //!
 //! Invariants:
@@ -20,39 +20,34 @@
 //! holds a row.
 
 mod authorization;
-mod catalog;
 mod effects;
 mod engine;
 mod execute;
-mod failure;
 mod forecast;
 pub mod fuzz;
 mod interface;
 mod lift;
-mod memory;
 mod notices;
 mod prepared;
 mod readiness;
 mod replication;
-mod room;
 mod session;
 mod statistics;
 mod template_check;
 mod track_record;
 mod variables;
 
-pub use self::catalog::{Image, Shield, reclaim_dropped_storage};
-pub use ::catalog::POSTGRES_VERSION;
-pub use ::catalog::{Role, Verifier};
 pub use binder::{Description, ResultColumn};
+pub use catalog::{POSTGRES_VERSION, Role, Verifier};
+pub use catalog_store::{Image, Outlook, Shield, reclaim_dropped_storage};
 pub use engine::{Engine, Settings, have_one_shape};
 pub use execute::{LateRows, Loader, Unexpected};
 pub use failure::{Cause, Failure, own_up_to_a_commit};
-pub use interface::{Audience, Invocation, Origin, Outlook, RowSink, SessionState};
-pub use memory::{Charge, Memory};
+pub use interface::{Audience, Invocation, Origin, RowSink, SessionState};
 pub use parser::ast;
 pub use planner::CommandTag;
 pub use prepared::{Prepared, SimpleStatement};
+pub use resources::{Charge, Memory};
 pub use session::{
     Block, Checkpoint, Completion, Cursor, Described, Login, Lookahead, NamedRow, Pipeline,
     PipelineOutcome, SavepointNumber, Session, Templated,

@@ -1,18 +1,15 @@
 //! Parsed statements and their plans, shared by all of a coordinator's connections.
 
-use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use base::{HashMap, SharedCell};
-use catalog::Oid;
-use coordinator::CatalogEpoch;
+use catalog_store::Plans;
 use types::{SqlError, Type, Value};
 
-use crate::catalog::ByEpoch;
 use crate::lift::Lifted;
 use crate::track_record::TrackRecord;
-use crate::{Charge, Memory, Origin, Outlook};
+use crate::{Charge, Memory, Origin};
 use binder::Inference;
 use parser::ast::Statement;
 use parser::{Census, Wording, is_inflated, parse};
@@ -26,8 +23,6 @@ const ENTRY_BYTES: usize = 256;
 const BYTES_FOR_A_STATEMENT: usize = 1024;
 const BYTES_FOR_A_TOKEN: usize = 350;
 const COPIES_OF_TEXT: usize = 3;
-/// For how many databases, roles and search paths one statement keeps a plan.
-const MAX_OUTLOOKS: usize = 16;
 
 /// A parsed statement, shared by every connection that sends the same text and parameter types.
 pub struct Prepared {
@@ -76,43 +71,6 @@ impl Prepared {
     /// About how much memory it takes, with any others of its text.
     pub(crate) fn size_bytes(&self) -> usize {
         self.charge.bytes()
-    }
-}
-
-/// The ways in which one statement has been planned lately.
-#[derive(Default)]
-pub struct Plans(ByEpoch<VecDeque<(Outlook, Rc<Plan>, Charge)>>);
-
-impl Plans {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Keeps only the plans for some databases, in some epochs.
-    pub fn retain(&mut self, is_kept: impl Fn(Oid, CatalogEpoch) -> bool) {
-        self.0.retain(|epoch, plans| {
-            plans.retain(|(outlook, ..)| is_kept(outlook.database, epoch));
-            !plans.is_empty()
-        });
-    }
-
-    pub fn get(&self, epoch: CatalogEpoch, outlook: &Outlook) -> Option<&Rc<Plan>> {
-        let found = self.0.get(epoch)?.iter().find(|it| it.0 == *outlook);
-        found.map(|(_, plan, _)| plan)
-    }
-
-    pub fn insert(
-        &mut self,
-        epoch: CatalogEpoch,
-        outlook: &Outlook,
-        plan: &Rc<Plan>,
-        charge: Charge,
-    ) {
-        if self.get(epoch, outlook).is_none() {
-            let plans = self.0.get_or_insert_with(epoch, VecDeque::new);
-            plans.truncate(MAX_OUTLOOKS - 1);
-            plans.push_front((outlook.clone(), plan.clone(), charge));
-        }
     }
 }
 

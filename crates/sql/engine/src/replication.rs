@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use base::{LocalFuture, Timestamp};
 use catalog::{Catalog, Oid, Table};
+use catalog_store::{Catalogs, Draft, TableRows};
 use changefeed::{
     Advance, Client, Feed, Given, History, Lease, Options, RowPages, Slots, Temporaries,
 };
@@ -12,7 +13,6 @@ use coordinator::{Reader, Transaction};
 use futures_util::stream::try_unfold;
 use types::{Lsn, SqlError};
 
-use crate::catalog::{Catalogs, Draft, TableRows};
 use crate::effects::Effect;
 use crate::execute::Executor;
 use crate::{Failure, SessionState};
@@ -126,23 +126,6 @@ impl History for Database {
                 Ok(page.map(|page| (page, rows)))
             },
         ))
-    }
-}
-
-impl changefeed::Databases for Catalogs {
-    fn decode_whole<'a>(
-        &'a self,
-        database: Oid,
-        is_on: bool,
-        txn: &'a mut Transaction,
-    ) -> LocalFuture<'a, Result<(), SqlError>> {
-        let set = async move {
-            if self.committed(database, txn).await?.is_decoded_whole != is_on {
-                crate::catalog::set_decoded_whole(database, is_on, txn).await?;
-            }
-            Ok(())
-        };
-        Box::pin(async { set.await.map_err(|it: Failure| it.error) })
     }
 }
 

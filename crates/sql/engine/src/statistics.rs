@@ -8,8 +8,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Host, Instant, SharedCell, TableId};
-use coordinator::{Coordinator, TableStatistics, TxnError};
+use coordinator::{Coordinator, TxnError};
 use tokio::sync::Semaphore;
+use types::statistics::TableStatistics;
 
 use crate::{Charge, Memory};
 

@@ -27,6 +27,7 @@ mod session;
 mod statistics;
 mod type_names;
 
+pub use cluster::{Cluster, NodeRow, ShardRow};
 pub use deparse::show_key;
 pub use mirror::{Mirror, Mirrors};
 pub use pg_catalog::replication::{SlotReader, SlotRow, published_tables};

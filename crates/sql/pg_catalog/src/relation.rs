@@ -6,7 +6,6 @@ use std::fmt;
 
 use base::HashMap;
 use catalog::{Oid, Role};
-use placement::ClusterStatus;
 use types::Type;
 use types::sequence::Position;
 
@@ -29,7 +28,7 @@ pub enum Source {
     Sequences(fn((&Mirror, &Positions)) -> Vec<Row>),
     Settings(fn(&[Setting]) -> Vec<Row>),
     Cursors(fn(&[Rc<OpenCursor>]) -> Vec<Row>),
-    Cluster(fn(&ClusterStatus) -> Vec<Row>),
+    Cluster(fn(&cluster::Cluster) -> Vec<Row>),
     Slots(fn(&[crate::SlotRow]) -> Vec<Row>),
     Statistics(crate::Need, fn(&crate::Observed) -> Vec<Row>),
 }

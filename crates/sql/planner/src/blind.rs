@@ -4,7 +4,7 @@
 
 use binder::algebra::Relation;
 use catalog::Table;
-use coordinator::{IfHeld, Mode};
+use protocol::{IfHeld, Mode};
 use types::{Echo, Expr, Operation, Output, RoutineCall, Type};
 
 use crate::{

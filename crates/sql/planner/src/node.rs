@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use binder::algebra::{SetCall, SetOperator, WindowCall};
 use catalog::Table;
-use coordinator::RowFilter;
+use protocol::RowFilter;
 use types::{Direction, Duplicates, Expr, JoinKind, Selection, SortKey, Value};
 
 use crate::Access;
@@ -118,7 +118,7 @@ pub struct Read {
     pub width: usize,
     /// If present, the access names whole keys, and they are read by being locked. With a filter,
     /// only those are locked that pass it in the snapshot.
-    pub lock: Option<coordinator::Lock>,
+    pub lock: Option<protocol::Lock>,
     /// As [`LockTarget::is_for_write`].
     pub locks_for_write: bool,
     pub purpose: Purpose,
@@ -402,7 +402,7 @@ impl Lock {
 
 pub struct LockTarget {
     pub table: Rc<Table>,
-    pub lock: coordinator::Lock,
+    pub lock: protocol::Lock,
     /// If the table is partitioned.
     pub router: Option<Rc<catalog::Router>>,
     /// Where the table's key is in the row, or else the router's locating columns.

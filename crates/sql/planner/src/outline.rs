@@ -225,7 +225,7 @@ impl<'a> Outliner<'a> {
         Outline {
             index: index.map(|it| it.name.clone()),
             round_trips: match read.lock.map(|lock| lock.if_held) {
-                Some(coordinator::IfHeld::Wait) => most_shards(&read.access).unwrap_or(1),
+                Some(protocol::IfHeld::Wait) => most_shards(&read.access).unwrap_or(1),
                 _ => 1,
             },
             ..Outline::of(

@@ -88,7 +88,6 @@ pub use sequence::Counter;
 pub use session_locks::{Holdings, SessionLocks};
 pub use snapshot::Isolation;
 pub use statement::Statement;
-pub use survey::TableStatistics;
 pub use traffic::Traffic;
 pub use transaction::Transaction;
 pub use views::ReadView;

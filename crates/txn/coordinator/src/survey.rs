@@ -4,7 +4,7 @@ use base::{SlotRange, TableId, codec};
 use futures_util::future::try_join_all;
 use protocol::{Refusal, Route, Survey, Surveyed, ToShard};
 use types::SqlError;
-use types::statistics::{Profile, Sample};
+use types::statistics::{Profile, Sample, TableStatistics};
 
 use crate::scatter::across_splits;
 use crate::{Coordinator, TxnError};
@@ -13,14 +13,6 @@ use crate::{Coordinator, TxnError};
 const MAX_SHARDS: usize = 32;
 /// From all of those together.
 const SAMPLED_ROWS: usize = 7200;
-
-pub struct TableStatistics {
-    pub profile: Profile,
-    /// Differs if anything else here does.
-    pub version: u64,
-    /// Whether an ANALYZE has asked for them.
-    pub is_analyzed: bool,
-}
 
 impl Coordinator {
     pub fn shard_count(&self) -> usize {

@@ -31,6 +31,7 @@ mod write;
 use std::cell::Cell;
 
 use base::Host;
+use catalog_store::{Catalogs, Occupancy};
 use coordinator::{Coordinator, Transaction};
 use types::SqlError;
 
@@ -39,7 +40,7 @@ pub use context::{Context, Parameters, Row, Run};
 pub use cursor::{Bookmark, Held, Reading, Unfetched};
 pub use permitted::Permitted;
 pub use routine::{Calls, ClientCursor, Loan, LogPlace, Remainder, SavedCalls};
-pub use services::{BlindDraws, Draws, Sequences, Services, Tally, counter};
+pub use services::{BlindDraws, Draws, Sequences, Services, Tally};
 
 pub use spill::{Quota, Sorter};
 pub use stream::Stream;
@@ -47,7 +48,6 @@ pub use template::{Follower, Unexpected};
 pub use watch::{SavepointNumber, Watches};
 pub use write::{Deferred, LateRows, Loader};
 
-use crate::catalog::{Catalogs, Occupancy};
 use crate::{Audience, CommandTag, Failure, Invocation, RowSink, SessionState, Settings};
 use catalog::Namespace;
 use parser::ast::Statement;

@@ -3,13 +3,13 @@
 use std::ops::Deref;
 use std::rc::Rc;
 
+use catalog_store::Admission;
 use coordinator::Transaction;
 use planner::{Plan, Root};
 use types::SqlError;
 
 use super::{Executor, Parameters};
 use crate::authorization::Planned;
-use crate::catalog::Admission;
 use crate::{Failure, SessionState};
 
 /// A plan that its session may now run.
@@ -95,7 +95,7 @@ impl Executor {
     ) -> Result<Option<Permitted>, Failure> {
         let (catalogs, draft) = (&self.catalogs, &session_state.draft);
         if session_state.must_hold_to_fence(&plan, txn)
-            && Box::pin(catalogs.hold_to_fence(Some(&plan), may_replan, session_state, txn)).await?
+            && Box::pin(session_state.hold_to_fence(Some(&plan), may_replan, catalogs, txn)).await?
                 == Admission::PlanAgain
         {
             return Ok(None);
@@ -115,7 +115,7 @@ impl Executor {
                     .map(|it| plan.permit.catalog().weight_of(it.oid))
                 && weights.sum::<usize>() > crate::Memory::FREE_BYTES
             {
-                catalogs.check_room_to_keep(session_state)?;
+                catalogs.check_room_to_keep(session_state.login.oid, draft)?;
             }
             draft.borrow_mut().rely_on(&plan.permit);
             draft.borrow_mut().note_write();

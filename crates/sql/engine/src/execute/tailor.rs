@@ -3,8 +3,8 @@
 use std::rc::Rc;
 
 use base::effort::memory::growth_of;
-use coordinator::TableStatistics;
 use planner::{Circumstances, Plan};
+use types::statistics::TableStatistics;
 use types::{SqlError, Value};
 
 use super::{Executor, Parameters};

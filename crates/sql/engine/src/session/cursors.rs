@@ -7,11 +7,11 @@ use std::sync::Arc;
 
 use base::TableId;
 use catalog::Catalog;
+use catalog_store::Draft;
 use pg_catalog::OpenCursor;
 use types::{SqlError, SqlState, Value};
 
 use super::{Block, SavepointNumber, Session};
-use crate::catalog::Draft;
 use crate::effects::Effect;
 use crate::engine::Admitted;
 use crate::execute::{ClientCursor, Loan, Remainder, Unfetched};
@@ -217,7 +217,7 @@ impl Session {
             self.engine
                 .executor()
                 .catalogs
-                .check_room_to_keep(&self.session_state)?;
+                .check_room_to_keep(self.session_state.login.oid, &self.session_state.draft)?;
         }
         self.ready_to_open(prepared).await?;
         let holdings = self.session_state.locks.holdings();

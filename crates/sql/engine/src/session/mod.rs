@@ -7,6 +7,7 @@
 mod activity;
 mod control;
 mod cursors;
+mod definition_fence;
 mod dumps;
 mod early;
 mod guess;
@@ -29,11 +30,11 @@ use std::time::Duration;
 
 use base::TxnId;
 use bytes::Bytes;
+use catalog_store::Occupant;
 use coordinator::{CancelFlag, Isolation, Predecessor, Timeouts, Transaction};
 use types::time::Style;
 use types::{SqlError, SqlState, Value};
 
-use crate::catalog::Occupant;
 pub use crate::execute::SavepointNumber;
 pub use control::Completion;
 pub use cursors::Cursor;

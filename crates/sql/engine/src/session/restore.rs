@@ -8,6 +8,7 @@
 
 use std::rc::Rc;
 
+use catalog_store::{Draft, Preparations};
 use coordinator::Transaction;
 
 use super::guess::Guess;
@@ -15,7 +16,6 @@ use super::savepoints::Savepoints;
 use super::speculation::SpeculationState;
 use super::statements::Statements;
 use super::{Block, Session};
-use crate::catalog::{Draft, Preparations};
 use crate::effects::Mark;
 use crate::execute::{Deferred, LogPlace, SavedCalls, SavepointNumber, Sequences};
 use crate::replication::SlotPositions;

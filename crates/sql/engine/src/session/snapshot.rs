@@ -4,13 +4,13 @@
 //! A snapshot is only a timestamp, so its name works on any coordinator, and outlives its exporter.
 
 use base::Timestamp;
+use catalog_store::Catalogs;
 use coordinator::{Isolation, Transaction};
 use jiff::SignedDuration;
 use parser::ast::IsolationLevel;
 use types::{SqlError, SqlState};
 
 use super::{Block, Session};
-use crate::catalog::Catalogs;
 use crate::effects::Effect;
 use crate::{Failure, SessionState};
 

@@ -229,12 +229,7 @@ impl Session {
             // Arguments are part of no running statement that would note their lookups.
             let (executor, session_state) = (self.engine.executor(), &self.session_state);
             session_state.advance_snapshot(executor, txn).await?;
-            Box::pin(
-                executor
-                    .catalogs
-                    .hold_to_fence(None, true, session_state, txn),
-            )
-            .await?;
+            Box::pin(session_state.hold_to_fence(None, true, &executor.catalogs, txn)).await?;
             names = self.names().await?;
             arguments = binder::arguments(execute, &statement.description, &names);
         }

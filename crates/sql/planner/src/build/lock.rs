@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use binder::algebra::{self, LockStrength, LockWait};
-use coordinator::{Aim, IfHeld, Mode, RowFilter};
+use protocol::{Aim, IfHeld, Mode, RowFilter};
 use types::{Expr, Output};
 
 use super::estimate::KEY_COST;
@@ -141,8 +141,8 @@ fn brings_row(target: &algebra::LockTarget) -> bool {
     target.strength != LockStrength::KeyShare
 }
 
-fn request(target: &algebra::LockTarget) -> coordinator::Lock {
-    coordinator::Lock {
+fn request(target: &algebra::LockTarget) -> protocol::Lock {
+    protocol::Lock {
         mode: match target.strength {
             LockStrength::KeyShare => Mode::KeyShare,
             LockStrength::Share => Mode::Share,

@@ -17,8 +17,8 @@ use std::sync::Arc;
 
 use base::TableId;
 use base::effort::{self, SLICE};
-use coordinator::TableStatistics;
 use types::statistics::Profile;
+use types::statistics::TableStatistics;
 use types::{Columns, Expr, Operation, Service, SqlError, Value};
 
 pub(crate) use facts::Facts;

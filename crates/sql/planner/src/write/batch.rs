@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use base::Key;
-use coordinator::{Aim, Change, Mode};
+use protocol::{Aim, Change, Mode};
 use serde::{Deserialize, Serialize};
 use types::Value;
 

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use base::Key;
 use binder::{Merging, ResultColumn};
 use catalog::{Catalog, Table};
-use coordinator::{Change, RowFilter, Search};
+use protocol::{Change, RowFilter, Search};
 use types::{Echo, Expr, Mutation, Value};
 
 pub use batch::{Batch, Changes, PackedBatch, Packer};

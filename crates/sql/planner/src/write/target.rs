@@ -8,7 +8,7 @@ use std::sync::Arc;
 use base::Key;
 use bytes::Bytes;
 use catalog::{Catalog, Entry, Index, IndexState, ReferentialAction, Source, Table};
-use coordinator::Change;
+use protocol::Change;
 use types::{Expr, Field, Record, SqlError, Value, Vintage};
 
 use super::{Batch, Departure, KeyChanges, Link, Reference, RowEvent};
@@ -275,7 +275,7 @@ impl Target {
         if old_key == new.key {
             (effects.batch).add(0, new.key, Change::Put(Some(new.encoded)));
         } else {
-            let marker = coordinator::move_marker(&old_key);
+            let marker = protocol::move_marker(&old_key);
             effects.batch.add(0, old_key, Change::Put(None));
             effects.batch.add(0, marker, Change::Put(None));
             (effects.arrivals).add(0, new.key, Change::Insert(new.encoded));

@@ -10,5 +10,5 @@ mod sample;
 mod sketch;
 
 pub use distribution::Distribution;
-pub use profile::Profile;
+pub use profile::{Profile, TableStatistics};
 pub use sample::{Sample, Sampler};

@@ -18,6 +18,15 @@ const MAX_DISTRIBUTION_BYTES: usize = 4 << 20;
 /// An expression that costs more than this for a row is not tried on the rest.
 const EFFORT_FOR_A_ROW: u64 = SLICE / 128;
 
+/// What is known of a table's rows, from a sample of its shards.
+pub struct TableStatistics {
+    pub profile: Profile,
+    /// Differs if anything else here does.
+    pub version: u64,
+    /// Whether an ANALYZE has asked for them.
+    pub is_analyzed: bool,
+}
+
 pub struct Profile {
     pub rows: f64,
     sample: Vec<Bytes>,

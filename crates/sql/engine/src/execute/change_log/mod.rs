@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use base::Key;
 use catalog::{Catalog, Oid, Table};
+use catalog_store::Settled;
 use changefeed::{Part, Record};
 use coordinator::{Blind, Change, Transaction, TxnError, Written};
 use parser::ast::definition::{Behavior, Truncate};
@@ -23,7 +24,6 @@ use types::{Action, Constraints, Mutation, row};
 pub(super) use self::order::EventOrder;
 pub(super) use self::rewrite::PlainCopy;
 use super::{Context, Row};
-use crate::catalog::Settled;
 use crate::{Failure, SessionState};
 
 /// A feed keeps track of each row that is logged by its key. A transaction's further additions lock theirs.

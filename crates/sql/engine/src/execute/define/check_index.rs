@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use base::KeySpan;
 use catalog::{Index, Oid, Relation, Table};
+use catalog_store::TableRows;
 use coordinator::{Order, Scan};
 use types::{Direction, Output, Padding, Selected, Selection, SqlError, SqlState, Value, key};
 
 use crate::Failure;
-use crate::catalog::TableRows;
 use crate::execute::{Context, Row};
 
 impl Context<'_> {

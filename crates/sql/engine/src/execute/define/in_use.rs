@@ -1,11 +1,11 @@
 //! Refuses to change a table from under a cursor of the same session, as PostgreSQL does.
 
 use catalog::Table;
+use catalog_store::Settled;
 use parser::ast::definition::{Action, ColumnAction, Command, Definition, Kind};
 use types::{SqlError, SqlState};
 
 use crate::SessionState;
-use crate::catalog::Settled;
 
 pub fn refuse_if_under_a_cursor(
     definition: &Definition,

@@ -10,13 +10,13 @@ use std::rc::Rc;
 use base::Timestamp;
 use binder::definition::Step;
 use catalog::{Relation, Table};
+use catalog_store::{Author, Built, Request, Settled, Sponsor};
 use coordinator::{IfHeld, Transaction};
 use parser::ast::Access;
 use parser::ast::definition::{Behavior, Command, Definition, Kind, TableLock};
 use types::{SqlError, SqlState};
 
 use super::Executor;
-use crate::catalog::{Author, Built, Request, Settled, Sponsor};
 use crate::{CommandTag, Failure, RowSink, SessionState, variables};
 
 impl Executor {

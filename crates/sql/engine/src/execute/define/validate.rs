@@ -3,13 +3,13 @@
 use std::rc::Rc;
 
 use catalog::{Column, Constraint, Oid, Rule, Table};
+use catalog_store::TableRows;
 use futures_util::{TryStreamExt, stream};
 use planner::Reference;
 use types::sequence::Position;
 use types::{Expr, Operation, SqlError, SqlState, Value, row};
 
 use crate::Failure;
-use crate::catalog::TableRows;
 use crate::execute::Context;
 
 /// How many pages of children have their parents looked up at once.

@@ -8,12 +8,12 @@ use base::{Key, TableId};
 use binder::Inference;
 use binder::definition::{Alteration, Plain, Work};
 use catalog::{Catalog, Index, IndexState, Object, Oid, Relation, Sequence, Source, Table};
+use catalog_store::{TableRows, duplicate_in};
 use coordinator::{Change, Reader, Transaction, TxnError};
 use parser::ast::{Query, Statement};
 use planner::{PlanContext, Root, Target};
 use types::{Expr, SqlError, SqlState, key};
 
-use crate::catalog::{TableRows, duplicate_in};
 use crate::execute::change_log::PlainCopy;
 use crate::execute::{Context, Executor, Row, Run, Stream};
 use crate::{Failure, SessionState};
@@ -356,7 +356,7 @@ impl Context<'_> {
     async fn insert_all(&self, table: &Table, changes: Vec<(Key, Change)>) -> Result<(), Failure> {
         let mut changes = changes.into_iter().peekable();
         while changes.peek().is_some() {
-            crate::room::check_growth(self.executor.placement.room())?;
+            resources::room::check_growth(self.executor.placement.room())?;
             let (mut batch, mut bytes) = (Vec::new(), 0);
             while bytes < MAX_BATCH_BYTES
                 && batch.len() < self.batch_rows()

@@ -198,9 +198,9 @@ impl<'a> Nest<'a> {
             .advance_snapshot(executor, self.txn)
             .await?;
         if self.txn.catalog_epoch() == epoch {
-            (executor
-                .catalogs
-                .excuse_by_fence(failure, self.session_state, self.txn))
+            (self
+                .session_state
+                .excuse_by_fence(failure, &executor.catalogs, self.txn))
             .await?;
         }
         self.plan(source).await

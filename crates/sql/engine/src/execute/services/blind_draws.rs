@@ -13,12 +13,13 @@ use std::time::Duration;
 
 use base::{Host, Timestamp};
 use catalog::{Oid, Sequence};
+use catalog_store::counter;
 use coordinator::{AddedRows, Coordinator, Dating, Drawn, Rank, Receipt};
 use futures_util::future::join_all;
 use smallvec::{SmallVec, smallvec};
 use types::sequence::{Position, Run};
 
-use super::sequence::{counter, exhausted};
+use super::sequence::exhausted;
 use super::{Services, Tally};
 use crate::forecast::{Forecast, Usage};
 use crate::{Failure, SessionState};

@@ -3,6 +3,7 @@
 
 mod advisory;
 mod blind_draws;
+mod cluster;
 mod draws;
 mod profiles;
 mod replication;
@@ -23,7 +24,7 @@ use types::{Columns, Expr, Held, Inquiry, Operation, Service, SqlError, Value, V
 
 pub use blind_draws::BlindDraws;
 pub use draws::Draws;
-pub use sequence::{Sequences, counter, oid_named};
+pub use sequence::{Sequences, oid_named};
 pub use statistics::Observations;
 pub use tally::Tally;
 

@@ -7,13 +7,14 @@ use std::rc::Rc;
 use base::HashMap;
 use binder::definition::Hold;
 use catalog::{Catalog, Extent, Need, Needs, Oid, Permit, Privileges, Sequence, Use};
-use coordinator::{CatalogEpoch, Counter};
+use catalog_store::counter;
+use catalog_store::{Author, with_sequences};
+use coordinator::CatalogEpoch;
 use types::sequence::{Position, Run};
-use types::{Label, SqlError, SqlState, Value, key};
+use types::{Label, SqlError, SqlState, Value};
 
 use super::Services;
 use crate::Failure;
-use crate::catalog::{Author, with_sequences};
 use crate::effects::Effect;
 use crate::execute::{Context, Executor, Row};
 
@@ -380,14 +381,6 @@ pub fn oid_named(operand: &Value) -> Option<Oid> {
     match operand {
         Value::Label(Label { number, .. }) | Value::Integer(number) => Some(Oid(*number as u32)),
         _ => None,
-    }
-}
-
-pub fn counter(sequence: &Sequence) -> Counter {
-    Counter {
-        // By its OID, so that sequences are spread over the shards.
-        key: key::encode(sequence.id, [&Value::Integer(sequence.oid.0.into())]),
-        progression: sequence.progression(),
     }
 }
 

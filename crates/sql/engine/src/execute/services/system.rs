@@ -166,7 +166,9 @@ impl Context<'_> {
             }
             Source::Statistics(need, compute) => compute(&Box::pin(self.observe(need)).await?),
             Source::Slots(compute) => compute(&Box::pin(self.slot_rows()).await?),
-            Source::Cluster(compute) => compute(&self.executor.placement.status().await?),
+            Source::Cluster(compute) => compute(&super::cluster::shown(
+                self.executor.placement.status().await?,
+            )),
         };
         Ok(Rc::new(rows.into()))
     }

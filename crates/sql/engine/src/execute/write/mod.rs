@@ -118,7 +118,7 @@ impl Context<'_> {
         changes: planner::Changes,
     ) -> Result<Vec<Written>, Failure> {
         let room = self.executor.placement.room();
-        crate::room::check_changes(room, changes.iter().map(|(_, it)| it))?;
+        resources::room::check_changes(room, changes.iter().map(|(_, it)| it))?;
         let watched = self.session_state.watches.borrow().keys_among(&changes);
         let noted = self.keys_to_note(table, &changes);
         let written = self.make(changes).await;

@@ -7,11 +7,11 @@
 use std::rc::Rc;
 
 use catalog::{Index, Table};
+use catalog_store::Rewrites;
 use changefeed::{Early, Record};
 
 use super::{RewriteLog, Setback, key_columns};
 use crate::Failure;
-use crate::catalog::Rewrites;
 use crate::execute::Context;
 
 /// A unique index that is new since a write followed the `rewrites`, and whose values those move between rows.

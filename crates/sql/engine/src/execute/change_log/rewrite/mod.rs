@@ -29,6 +29,7 @@ use std::rc::Rc;
 
 use binder::definition::Alteration;
 use catalog::{Catalog, Source, Table};
+use catalog_store::{Rewrites, Told};
 use changefeed::{Audience, Part, Record, Telling};
 use coordinator::Transaction;
 use planner::PlanContext;
@@ -38,7 +39,6 @@ use self::matching::Matching;
 use self::plain::Pairs;
 pub use self::plain::PlainCopy;
 use self::updates::Updates;
-use crate::catalog::{Rewrites, Told};
 use crate::execute::spill::{Sorter, by_columns};
 use crate::execute::{Context, Executor, Row, Run};
 use crate::{Failure, SessionState, Severity};

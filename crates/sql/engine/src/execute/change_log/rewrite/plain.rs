@@ -18,13 +18,13 @@ use std::rc::Rc;
 use base::{Key, TableId};
 use binder::definition::Plain;
 use catalog::{Source, Table};
+use catalog_store::{Rewrites, TableRows};
 use changefeed::{Record, Retyping};
 use coordinator::{Change, Reader};
 use types::{Expr, Operation, Service, SqlError, Value, Volatility, row};
 
 use super::key_columns;
 use crate::Failure;
-use crate::catalog::{Rewrites, TableRows};
 use crate::execute::{Context, Row};
 
 /// Follows one rewrite.

@@ -5,12 +5,12 @@
 //! update, provided that a converted PostgreSQL passes over them all. That compares a row column by
 //! column until one differs, and fails if it comes to two values of `json`.
 
+use catalog_store::TableRows;
 use changefeed::{OldRows, Part, Record, Telling};
 
 use super::overlap::Overlap;
 use super::{RewriteLog, Setback, are_identical};
 use crate::Failure;
-use crate::catalog::TableRows;
 
 impl RewriteLog<'_, '_> {
     pub(super) async fn replace(&self, changed: &[usize]) -> Result<Telling, Failure> {

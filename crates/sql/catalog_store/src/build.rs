@@ -1,0 +1,480 @@
+//! Builds an index beside its table's writers, in many small transactions.
+//!
+//! The index passes through each [`IndexState`] in turn, and before each step the builder waits for
+//! the writers that the step would fail. A row for each build says how far its backfill has got.
+//! Every step can be repeated, or taken by two at once, so a build whose coordinator has died is
+//! simply carried on by another. A lock keeps them from all doing so.
+//!
+//! A recovery may discard a step's first transactions while its builder lives on. So each step keeps
+//! to one generation, and is otherwise begun again from what is stored.
+//!
+//! The build may be what killed its coordinator. So each adoption is counted in a row, before any
+//! work is done, and a build that is adopted too often without getting further is abandoned.
+//! So is one whose statement has failed.
+
+use std::future::pending;
+use std::time::Duration;
+
+use base::{Generation, Key, KeySpan, TableId, Timestamp};
+use binder::definition::Step;
+use catalog::{Catalog, Index, IndexState, Oid, Relation, SearchPath, Table};
+use coordinator::{Aim, Change, IfHeld, Lock, Mode, Written};
+use failure::{Cause, Failure};
+use futures_lite::future::or;
+use types::time::Zone;
+use types::{SqlError, SqlState, Value, key, row};
+
+use super::author::Settled;
+use super::backfill::BATCHES_AT_ONCE;
+use super::gate::{Kind, Leftover};
+use super::{Catalogs, Request, Shield, Sponsor, TableRows, stored};
+
+const LOOK_FOR_ORPHANS_EVERY: Duration = Duration::from_secs(2);
+/// How long a statement that has failed waits to remove its index, before it leaves that for later.
+const REMOVAL_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long it then tries to see to it that no other coordinator will finish the index.
+const DISOWNING_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// After this many failures in a row, a builder leaves the build to whoever can do better.
+const MAX_FAILURES: u32 = 50;
+/// How many times in a row a build may be adopted, if none of those takes its backfill further.
+const MAX_ADOPTIONS: i64 = 3;
+/// A backfill gathers no more rows than take this much. It reads each of them a second time.
+const MAX_WAITING_BYTES: usize = 8 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Build {
+    database: Oid,
+    index: Oid,
+}
+
+/// The part that a coordinator takes in a build.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Part {
+    /// Its session has declared the index, and removes it if it gives up.
+    Founder,
+    /// Its session waits for another's index. It takes the steps too, so that its waits are its own.
+    Helper,
+    Adopter,
+}
+
+#[derive(PartialEq, Eq)]
+pub enum Built {
+    Wholly,
+    /// The index has gone, or is going. A statement that only found it must start again.
+    InVain,
+}
+
+enum Progress {
+    Made,
+    Complete,
+    /// The index is gone.
+    Void,
+}
+
+/// Records the builds of those of `table`'s unfinished indexes that are new.
+pub fn declared(before: &Catalog, table: &Table) -> Vec<(Key, Change)> {
+    let record = |index: &Index| {
+        let (database, index) = (before.database(), index.oid);
+        Build { database, index }.record(&KeySpan::table(table.id).start)
+    };
+    let is_new = |it: &&Index| !it.is_complete() && before.relation(it.oid).is_none();
+    table.indexes.iter().filter(is_new).map(record).collect()
+}
+
+fn removed_meanwhile() -> SqlError {
+    let message = "the index was removed while it was being built";
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, message)
+        .with_detail("It was dropped, or another coordinator found it impossible.")
+}
+
+impl Build {
+    /// `kind` tells its row from its lock, and from its count of adoptions.
+    fn key(self, kind: &str) -> Key {
+        key::encode(
+            TableId::INDEX_BUILDS,
+            &[kind.into(), i64::from(self.index.0).into()],
+        )
+    }
+
+    /// Its row is `(database, index, next key)`. All are in one slot.
+    fn record(self, next: &[u8]) -> (Key, Change) {
+        let [database, index] = [self.database, self.index].map(|it| i64::from(it.0).into());
+        let row = row::encode(&[database, index, Value::Bytes(next.into())]);
+        (self.key("build"), Change::Put(Some(row)))
+    }
+
+    fn lock(self, if_held: IfHeld) -> (Key, Change) {
+        let (mode, aim) = (Mode::Update, Aim::Key);
+        (self.key("lock"), Change::Lock(Lock { mode, aim, if_held }))
+    }
+
+    fn count_adoptions(self, count: i64) -> (Key, Change) {
+        let row = row::encode(&[count.into()]);
+        (self.key("adoptions"), Change::Put(Some(row)))
+    }
+
+    fn forget_adoptions(self) -> (Key, Change) {
+        (self.key("adoptions"), Change::Put(None))
+    }
+}
+
+impl Catalogs {
+    /// Builds the index that `settled` has declared or found unfinished, if any. If this is dropped,
+    /// so is an index that it has declared.
+    pub async fn build(
+        &self,
+        Settled {
+            before, alteration, ..
+        }: &Settled,
+        sponsor: &Sponsor,
+    ) -> Result<Built, Failure> {
+        let tables = alteration
+            .changed
+            .iter()
+            .filter_map(|oid| alteration.catalog.table(*oid));
+        let mut indexes = tables.flat_map(|table| &table.indexes);
+        let new = indexes.find(|it| before.relation(it.oid).is_none());
+        let (index, part) = match (new, alteration.awaited_index) {
+            (Some(new), _) => (new.oid, Part::Founder),
+            (None, Some(index)) => (index, Part::Helper),
+            (None, None) => return Ok(Built::Wholly),
+        };
+        let database = before.database();
+        let unless_ended =
+            (part == Part::Founder).then(|| Leftover::new(self, Kind::Index { database, index }));
+        // The session's shield stays up, so that a statement which is stopped can first tidy up.
+        let steps = Sponsor {
+            shield: Shield::default(),
+            ..sponsor.clone()
+        };
+        let stopped = async {
+            sponsor.shield.struck().await;
+            steps.shield.strike().await;
+            None
+        };
+        let build = Build { database, index };
+        let building = async { Some(self.see_through(build, part, &steps).await) };
+        let unfinished = || {
+            let name = alteration.catalog.relation(index).map(Relation::name);
+            Failure::unfinished_build(name.unwrap_or_default())
+        };
+        let Some(ending) = or(stopped, building).await else {
+            let built = self.give_up(build, unless_ended, sponsor).await;
+            if built.ok_or_else(unfinished)? == Built::Wholly {
+                return Ok(Built::Wholly);
+            }
+            sponsor.shield.lower();
+            return pending().await;
+        };
+        let failure = match ending {
+            Ok(Progress::Void) if part == Part::Helper => return Ok(Built::InVain),
+            Ok(Progress::Void) => return Err(removed_meanwhile().into()),
+            Ok(_) => {
+                unless_ended.iter().for_each(Leftover::note_committed);
+                return Ok(Built::Wholly);
+            }
+            Err(failure) => failure,
+        };
+        if !matches!(failure.cause, Cause::Refused | Cause::Deadlock) {
+            unless_ended.iter().for_each(Leftover::note_committed);
+            return Err(unfinished());
+        }
+        let built = self.give_up(build, unless_ended, sponsor).await;
+        match built.ok_or_else(unfinished)? {
+            Built::Wholly => Ok(Built::Wholly),
+            Built::InVain => Err(failure),
+        }
+    }
+
+    /// Removes a founder's index, unless another has finished it. If that cannot be done promptly,
+    /// it is left to `unless_ended` or to an adopter. Returns `None` if it may yet be finished.
+    async fn give_up(
+        &self,
+        build: Build,
+        unless_ended: Option<Leftover>,
+        sponsor: &Sponsor,
+    ) -> Option<Built> {
+        let Some(unless_ended) = unless_ended else {
+            return Some(Built::InVain);
+        };
+        let nobody = Sponsor::default();
+        let removal = async {
+            let settled = (self.step(build.database, Step::Abandon(build.index), &nobody)).await?;
+            match settled.alteration.catalog.relation(build.index) {
+                Some(_) => self.found_finished(sponsor).await,
+                None => Ok(Built::InVain),
+            }
+        };
+        let Ok(Ok(built)) = self.host.timeout(REMOVAL_TIMEOUT, removal).await else {
+            base::rare!("sql: an index that cannot be removed at once is disowned");
+            let disowning = self
+                .host
+                .timeout(DISOWNING_TIMEOUT, self.disown(build, sponsor));
+            return disowning.await.ok()?.ok();
+        };
+        unless_ended.note_committed();
+        Some(built)
+    }
+
+    /// Another has committed the last step, at a timestamp that only it knows. Any later one includes it.
+    async fn found_finished(&self, sponsor: &Sponsor) -> Result<Built, Failure> {
+        sponsor.last_commit.set(Some(self.coordinator.now().await?));
+        Ok(Built::Wholly)
+    }
+
+    /// Uses up a build's adoptions, so that an adopter removes the index even if this coordinator
+    /// dies. That needs no lock on the table.
+    async fn disown(&self, build: Build, sponsor: &Sponsor) -> Result<Built, Failure> {
+        let mut txn = self.coordinator.begin().await?;
+        txn.write(vec![build.lock(IfHeld::Wait)]).await?;
+        match self.latest(build.database).await?.0.relation(build.index) {
+            Some(Relation::Index(_, index)) if index.is_complete() => {
+                return self.found_finished(sponsor).await;
+            }
+            Some(_) => {}
+            None => return Ok(Built::InVain),
+        }
+        (txn.write(vec![build.count_adoptions(MAX_ADOPTIONS)])).await?;
+        txn.commit().await?;
+        Ok(Built::InVain)
+    }
+
+    pub(super) async fn adopt_orphaned_builds(self) {
+        let (mut known, mut suspects) = (None, Vec::new());
+        loop {
+            self.host.sleep(LOOK_FOR_ORPHANS_EVERY).await;
+            let Ok(now) = self.coordinator.begin().await else {
+                continue;
+            };
+            // A build begins with an epoch.
+            if suspects.is_empty() && known == Some(now.catalog_epoch()) {
+                continue;
+            }
+            let Ok(rows) =
+                stored::scan(&now.reader(), TableId::INDEX_BUILDS, "build".into(), 2).await
+            else {
+                continue;
+            };
+            known = Some(now.catalog_epoch());
+            drop(now);
+            let build = |row: &Vec<Value>| {
+                let (database, index) = (stored::oid(&row[0]).ok()?, stored::oid(&row[1]).ok()?);
+                Some(Build { database, index })
+            };
+            // Whoever has only just declared one is given time to begin.
+            let earlier = std::mem::replace(&mut suspects, rows.iter().filter_map(build).collect());
+            for build in suspects.iter().filter(|it| earlier.contains(it)) {
+                let _tried_again_if_not = self
+                    .see_through(*build, Part::Adopter, &Sponsor::default())
+                    .await;
+            }
+        }
+    }
+
+    /// Ends a build, one way or the other, unless another is at it, the cluster is unwell or the
+    /// sponsor will wait no longer.
+    async fn see_through(
+        &self,
+        build: Build,
+        part: Part,
+        sponsor: &Sponsor,
+    ) -> Result<Progress, Failure> {
+        let (mut lease, mut failures) = (None, 0);
+        // Unless the session's locks are part of a deadlock, the step's failure has broken it.
+        let has_locks = sponsor.locks.guard_commits();
+        loop {
+            let attempt = async {
+                if lease.is_none() && part != Part::Helper {
+                    let mut txn = self.coordinator.begin().await?;
+                    let lock = build.lock(IfHeld::Skip);
+                    let is_taken = txn.write(vec![lock]).await? != [Written::Skipped];
+                    match part {
+                        Part::Adopter if !is_taken => return Ok(None),
+                        Part::Adopter => self.adopt(build).await?,
+                        Part::Founder | Part::Helper => {}
+                    }
+                    lease = Some(txn);
+                }
+                let step = (self.host).contain(self.take_step(build, sponsor, &mut failures));
+                step.await.map_err(SqlError::from)?.map(Some)
+            };
+            let failure = match attempt.await {
+                Ok(Some(Progress::Made)) => {
+                    failures = 0;
+                    continue;
+                }
+                Ok(ended) => return Ok(ended.unwrap_or(Progress::Made)),
+                Err(failure) => failure,
+            };
+            let is_refused = failure.cause == Cause::Refused
+                && failure.error.state != SqlState::SNAPSHOT_TOO_OLD;
+            if is_refused {
+                base::rare!("sql: an index that cannot be built is removed");
+                if part == Part::Adopter {
+                    self.abandon(build.database, build.index).await?;
+                }
+                return Err(failure);
+            }
+            if failures >= MAX_FAILURES || (failure.cause == Cause::Deadlock && has_locks) {
+                return Err(failure);
+            }
+            failures += 1;
+            self.host.sleep(self.host.jitter(RETRY_PAUSE)).await;
+        }
+    }
+
+    /// Counts one more adoption, and removes the index if that is too many. The caller has the lock.
+    async fn adopt(&self, build: Build) -> Result<(), Failure> {
+        let (key, reader) = (
+            build.key("adoptions"),
+            self.coordinator.begin().await?.reader(),
+        );
+        let counted = reader
+            .get(std::slice::from_ref(&key))
+            .await?
+            .pop()
+            .flatten();
+        let earlier = match counted.map(|row| row::decode(&row)).transpose()?.as_deref() {
+            Some(&[Value::Integer(count)]) => count,
+            _ => 0,
+        };
+        if earlier < MAX_ADOPTIONS || base::planted!("adopt-for-ever") {
+            self.note(vec![build.count_adoptions(earlier + 1)], None)
+                .await?;
+            return Ok(());
+        }
+        tracing::warn!(
+            index = build.index.0,
+            "abandoned the build of an index: its statement gave up, or no coordinator could finish it"
+        );
+        self.abandon(build.database, build.index).await
+    }
+
+    /// The sponsor's shield is lowered only once the index is seen to be unfinished, so that a
+    /// statement is never reported as cancelled after its last step may have committed.
+    async fn take_step(
+        &self,
+        build: Build,
+        sponsor: &Sponsor,
+        failures: &mut u32,
+    ) -> Result<Progress, Failure> {
+        let generation = Some(self.coordinator.generation());
+        let sponsor = &Sponsor {
+            generation,
+            ..sponsor.clone()
+        };
+        let (catalog, _) = self.latest(build.database).await?;
+        let (table, index) = match catalog.relation(build.index) {
+            Some(Relation::Index(table, index)) if !index.is_complete() => (table, index),
+            ended => {
+                sponsor.shield.raise();
+                let removal = (build.key("build"), Change::Put(None));
+                let changes = vec![removal, build.forget_adoptions()];
+                let noted = self.note(changes, generation).await?;
+                // This follows the last step, which another coordinator may have taken.
+                sponsor.last_commit.update(|last| noted.or(last));
+                return Ok(ended.map_or(Progress::Void, |_| Progress::Complete));
+            }
+        };
+        sponsor.shield.lower();
+        match index.state {
+            IndexState::Backfilling => {
+                self.backfill_the_rest(build, (&catalog, table, index), sponsor, failures)
+                    .await?
+            }
+            _ => {
+                self.begin_for(sponsor)
+                    .await?
+                    .outwait_holders(&[table.id], IfHeld::Wait)
+                    .await?
+            }
+        }
+        self.step(
+            build.database,
+            Step::Advance(index.oid, index.state),
+            sponsor,
+        )
+        .await?;
+        Ok(Progress::Made)
+    }
+
+    async fn backfill_the_rest(
+        &self,
+        build: Build,
+        subject @ (_, table, _): super::backfill::Subject<'_>,
+        sponsor: &Sponsor,
+        failures: &mut u32,
+    ) -> Result<(), Failure> {
+        let reader = self.coordinator.begin().await?.reader();
+        let recorded = reader.get(&[build.key("build")]).await?.pop().flatten();
+        let start = match recorded
+            .map(|row| row::decode(&row))
+            .transpose()?
+            .as_deref()
+        {
+            Some([_, _, Value::Bytes(next)]) => next.to_vec(),
+            _ => return Ok(()),
+        };
+        let (mut rows, mut waiting) = (TableRows::from(&reader, table, start), Vec::new());
+        let mut waiting_bytes = 0;
+        loop {
+            let page = rows.next().await?;
+            let is_last = page.is_none();
+            for values in page.into_iter().flatten() {
+                waiting_bytes += row::held_bytes(&values);
+                waiting.push(values);
+            }
+            let is_full = waiting.len() >= BATCHES_AT_ONCE * self.batch_rows;
+            if is_last || is_full || waiting_bytes >= MAX_WAITING_BYTES {
+                waiting_bytes = 0;
+                self.backfill(subject, &waiting, sponsor).await?;
+                let Some(last) = waiting.drain(..).next_back().filter(|_| !is_last) else {
+                    return Ok(());
+                };
+                let record = build.record(table.key_of(&last).as_bytes());
+                self.note(vec![record, build.forget_adoptions()], sponsor.generation)
+                    .await?;
+                *failures = 0;
+            }
+        }
+    }
+
+    pub(super) async fn abandon(&self, database: Oid, index: Oid) -> Result<(), Failure> {
+        self.step(database, Step::Abandon(index), &Sponsor::default())
+            .await
+            .map(drop)
+    }
+
+    async fn step(
+        &self,
+        database: Oid,
+        step: Step<'_>,
+        sponsor: &Sponsor,
+    ) -> Result<Settled, Failure> {
+        let request = Request {
+            step,
+            actor: catalog::Actor::default(),
+            connected_to: database,
+            cluster_version: self.placement.map().cluster_version(),
+            path: SearchPath::default(),
+            zone: Zone::UTC,
+            dates: Default::default(),
+            vintage: types::Vintage::New,
+            now: None,
+            accept_setting: &|_, _| Err(SqlError::internal("a build sets nothing")),
+            if_held: IfHeld::Wait,
+        };
+        self.alter_apart(database, &request, sponsor).await
+    }
+
+    async fn note(
+        &self,
+        changes: Vec<(Key, Change)>,
+        generation: Option<Generation>,
+    ) -> Result<Option<Timestamp>, Failure> {
+        let mut txn = self.begin_within(generation).await?;
+        txn.write(changes).await?;
+        txn.commit().await.map_err(Failure::of_side_effect)
+    }
+}

@@ -1,0 +1,117 @@
+//! Reads all of a table, for a change to its definition.
+
+use std::sync::Arc;
+
+use base::KeySpan;
+use catalog::{Index, Table};
+use coordinator::{Order, Pages, Reader, Scan};
+use failure::Failure;
+use types::{
+    Direction, Expr, Nulls, Output, Selected, Selection, SortKey, SqlError, SqlState, Value,
+};
+
+/// Whole rows, a page at a time.
+pub struct TableRows(Pages);
+
+impl TableRows {
+    /// Those for which `filter` holds, in no order.
+    pub fn any(reader: &Reader, table: &Table, filter: Option<Expr>) -> Self {
+        Self::open(
+            reader,
+            table,
+            KeySpan::table(table.id),
+            filter,
+            Order::Any,
+            |_| true,
+        )
+    }
+
+    /// The same, with nulls in all but these columns.
+    pub fn only(columns: &[usize], reader: &Reader, table: &Table, filter: Expr) -> Self {
+        let (span, is_read) = (KeySpan::table(table.id), |it| columns.contains(&it));
+        Self::open(reader, table, span, Some(filter), Order::Any, is_read)
+    }
+
+    /// Those whose keys are not below `start`, in the order of their keys.
+    pub fn from(reader: &Reader, table: &Table, start: Vec<u8>) -> Self {
+        let span = KeySpan {
+            start,
+            ..KeySpan::table(table.id)
+        };
+        Self::open(reader, table, span, None, Order::Sorted, |_| true)
+    }
+
+    fn open(
+        reader: &Reader,
+        table: &Table,
+        span: KeySpan,
+        filter: Option<Expr>,
+        order: Order,
+        is_read: impl Fn(usize) -> bool,
+    ) -> Self {
+        let value = |column| match is_read(column) {
+            true => Expr::Column(column),
+            false => Expr::Constant(Value::Null),
+        };
+        let by = |&column: &usize| SortKey {
+            column,
+            direction: Direction::Ascending,
+            nulls: Nulls::Last,
+        };
+        let output = Output::Rows {
+            columns: (0..table.columns.len()).map(value).collect(),
+            order: (table.key.iter().filter(|_| order == Order::Sorted).map(by)).collect(),
+            limit: None,
+        };
+        let padding = table.padding.clone();
+        Self(reader.scan(Scan {
+            span,
+            slot: None,
+            selection: Arc::new(Selection {
+                joins: Vec::new(),
+                packing: None,
+                padding,
+                filter,
+                output,
+            }),
+            parameters: Arc::default(),
+            order,
+            direction: Direction::Ascending,
+            own_writes: reader.own_writes_to(table.id),
+        }))
+    }
+
+    /// At least one more, or `None` at the end.
+    pub async fn next(&mut self) -> Result<Option<Vec<Vec<Value>>>, Failure> {
+        while let Some(Selected::Rows(rows)) = self.0.next().await? {
+            if !rows.is_empty() {
+                return Ok(Some(rows));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Why a unique index cannot be made: two rows have these values.
+pub fn duplicate_in(table: &Table, index: &Index, values: &[Value]) -> SqlError {
+    let name = |key: &catalog::IndexKey| {
+        key.column()
+            .map_or("expression", |it| &table.columns[it].name)
+    };
+    let names: Vec<_> = index.keys.iter().map(name).collect();
+    let values: Vec<_> = values
+        .iter()
+        .take(names.len())
+        .map(Value::to_string)
+        .collect();
+    let message = format!("could not create unique index \"{}\"", index.name);
+    SqlError::new(SqlState::UNIQUE_VIOLATION, message)
+        .with_detail(format!(
+            "Key ({})=({}) is duplicated.",
+            names.join(", "),
+            values.join(", ")
+        ))
+        .with_table(&table.name)
+        .in_schema(table.schema.0)
+        .with_constraint(&index.name)
+}

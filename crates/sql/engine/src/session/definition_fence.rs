@@ -1,0 +1,90 @@
+//! At the default level, no definition that a statement goes by is older than a lock before it.
+//!
+//! Two instances of a program may each take a lock, look for a table, and migrate if it is missing.
+//! The second must find it, though its snapshot is older and its coordinator has heard of no change.
+//! The timestamp of the statement's fence tells of the epoch. If that is a later one, the snapshot
+//! moves there, or what the statement goes by is the same in both, or it is a conflict.
+
+use catalog_store::{Admission, Catalogs, check_meaning};
+use coordinator::Transaction;
+use planner::Plan;
+
+use crate::{Failure, SessionState};
+
+impl SessionState {
+    /// Whether `plan` must be [held to the fence](Self::hold_to_fence). That takes a timestamp,
+    /// which a read would take anyway. So a mere lock is spared it, and so is a writer, since its
+    /// commit checks every definition that it has used.
+    pub(crate) fn must_hold_to_fence(&self, plan: &Plan, txn: &Transaction) -> bool {
+        let it = &plan.plan_context;
+        let only_locks = !it.locked.is_empty() && !it.reentry.happens;
+        let writes = || !plan.written.is_empty() || self.draft.borrow().has_written_any_table();
+        txn.is_behind_a_fence()
+            && (it.reads_definitions || !(plan.used.is_empty() || only_locks || writes()))
+    }
+
+    /// `plan` is `None` for a statement that could not be bound, which any definition might put right.
+    /// `may_replan` is false in a routine that must keep to its caller's catalog.
+    pub(crate) async fn hold_to_fence(
+        &self,
+        plan: Option<&Plan>,
+        may_replan: bool,
+        catalogs: &Catalogs,
+        txn: &mut Transaction,
+    ) -> Result<Admission, Failure> {
+        let Some(later) = txn.reader().in_epoch_of_fence().await? else {
+            return Ok(Admission::Granted);
+        };
+        let (database, epoch) = (self.database_oid, txn.catalog_epoch());
+        let (then, now) = (
+            catalogs.committed(database, txn).await?,
+            catalogs.committed(database, &later).await?,
+        );
+        let is_all_alike = || then.is_like(&now);
+        let verdict = match plan {
+            Some(_) if !(self.draft.borrow()).is_behind(later.catalog_epoch(), txn) => Ok(()),
+            Some(plan) => {
+                let now = self.draft.borrow().over(&now);
+                let needs = plan.permit.needs();
+                needs.resolved.iter().try_for_each(|(oid, it)| {
+                    match needs.lists_columns && !now.keeps_shape(it, *oid) {
+                        true => Err(Failure::redefined_as(it.kind, &it.name)),
+                        false => check_meaning(*oid, Some(it), &now),
+                    }
+                })
+            }
+            None if is_all_alike() => Ok(()),
+            None => Err(Failure::concurrent_definition(None)),
+        };
+        // A reader of the system catalogs moves if it can. Otherwise its lookups are checked at its end.
+        let had_better_move = || {
+            may_replan
+                && plan.is_some_and(|it| it.plan_context.reads_definitions)
+                && !is_all_alike()
+        };
+        if verdict.is_ok() && !had_better_move() {
+            return Ok(Admission::Granted);
+        }
+        self.refresh_across_epochs(catalogs, txn).await?;
+        match txn.catalog_epoch() == epoch {
+            true => verdict.map(|()| Admission::Granted),
+            false => Ok(Admission::PlanAgain),
+        }
+    }
+
+    /// For a statement that could not be bound. Gives back its `failure`, unless it should be bound again.
+    pub(crate) async fn excuse_by_fence(
+        &self,
+        failure: Failure,
+        catalogs: &Catalogs,
+        txn: &mut Transaction,
+    ) -> Result<(), Failure> {
+        if failure.cause != crate::Cause::Refused || !txn.is_behind_a_fence() {
+            return Err(failure);
+        }
+        match self.hold_to_fence(None, true, catalogs, txn).await? {
+            Admission::Granted => Err(failure),
+            Admission::PlanAgain => Ok(()),
+        }
+    }
+}

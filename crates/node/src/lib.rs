@@ -28,6 +28,7 @@ mod identity;
 mod incarnation;
 mod mailbox;
 mod old_copies;
+mod older_cluster;
 mod oracle_membership;
 mod positions;
 mod register;
@@ -46,6 +47,7 @@ pub use assembly::{Node, start};
 pub use budget::{Budget, Share};
 pub use config::{Config, Settings, StartError};
 pub use front::{Front, Headcount};
+pub use older_cluster::{OlderCluster, refuse_older_cluster};
 pub use placement::{
     ClusterStatus, GroupStatus, Health, NodeState, NodeStatus, Refusal, Role, ShardStatus,
     Standing, Unavailable,

@@ -260,9 +260,14 @@ impl ClusterMap {
 
     /// The latest version whose messages, commands and keys may be used.
     pub fn cluster_version(&self) -> ClusterVersion {
+        (self.recorded_version()).map_or(ClusterVersion::FIRST, |it| it.max(ClusterVersion::FIRST))
+    }
+
+    /// The version to which it was last upgraded. Each release takes a map that has none for its own oldest.
+    pub(crate) fn recorded_version(&self) -> Option<ClusterVersion> {
         match self.establishment {
-            Establishment::Upgraded { version, .. } => version.max(ClusterVersion::FIRST),
-            _ => ClusterVersion::FIRST,
+            Establishment::Upgraded { version, .. } => Some(version),
+            _ => None,
         }
     }
 

@@ -14,7 +14,7 @@ use crate::failure::failure;
 /// Followed by a cluster version, and a newline.
 const FORMAT_PREFIX: &str = "ledgerline folder, format ";
 /// Folders from this on are opened in place. One that is older than any version of this build is marked
-/// anew first, which keeps earlier releases away.
+/// anew as it is [opened](crate::open), which keeps earlier releases away.
 const EARLIEST_FORMAT: ClusterVersion = ClusterVersion(2);
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT_DRAFT_FILE: &str = "FORMAT.draft";
@@ -108,16 +108,14 @@ impl Folder {
             let (path, pid) = (path.to_owned(), pid.trim().to_owned());
             return Err(FolderError::InUse { path, pid });
         };
-        if format < Some(build.oldest) {
+        if format.is_none() {
             write_format(path, build.oldest).map_err(unusable)?;
         }
         Ok(Self {
             path: path.to_owned(),
             mark: Arc::new(Mark {
                 folder: path.to_owned(),
-                format: format
-                    .map_or(build.oldest, |it| it.max(build.oldest))
-                    .into(),
+                format: format.unwrap_or(build.oldest).into(),
             }),
             _lock: lock,
         })

@@ -28,6 +28,7 @@ pub fn set_aside_if_damaged(folder: &Folder, error: &DiskError) -> bool {
 /// Opens, or creates, the log and the store in `folder`. The store keeps its write buffers and its
 /// cache within `memory_bytes`.
 pub fn open(folder: &Folder, memory_bytes: usize) -> Result<Disk, DiskError> {
+    storage::FormatMark::raise(&*folder.mark, base::ClusterVersion::FIRST)?;
     let log_path = folder.path().join("log");
     let room_bytes = log::room_bytes(folder.path(), &log_path).unwrap_or(u64::MAX);
     let sizes = log::Sizes::beside_a_store_of(memory_bytes, room_bytes);

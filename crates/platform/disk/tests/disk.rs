@@ -108,7 +108,7 @@ fn a_folder_of_the_first_format_is_refused_untouched_and_nobody_is_told_to_empty
 
 #[test]
 fn a_folder_of_an_earlier_format_is_taken_up_and_marked_so_that_its_own_version_refuses_it() {
-    for format in [2, 3, 4, 5] {
+    for format in 2..=6 {
         let folder = TempDir::new().unwrap();
         let mark = folder.path().join("FORMAT");
         let earlier = format!("ledgerline folder, format {format}\n");
@@ -118,7 +118,9 @@ fn a_folder_of_an_earlier_format_is_taken_up_and_marked_so_that_its_own_version_
         assert!(matches!(refusal, Err(FolderError::InUse { .. })));
         assert_eq!(fs::read_to_string(&mark).unwrap(), earlier);
         drop(in_use);
-        Folder::claim(folder.path()).unwrap();
+        let claimed = Folder::claim(folder.path()).unwrap();
+        assert_eq!(fs::read_to_string(&mark).unwrap(), earlier);
+        disk::open(&claimed, 64 << 20).unwrap();
         assert_eq!(fs::read(mark).unwrap(), b"ledgerline folder, format 7\n");
     }
 }

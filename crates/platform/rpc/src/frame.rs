@@ -162,7 +162,12 @@ mod tests {
             Parcels::open(&frame).err().map(|it| it.to_string())
         };
         assert_eq!(refusal([4, 9]), None);
-        assert!(refusal([8, 9]).unwrap().contains("speaks versions 8 to 9"));
+        assert!(
+            refusal([98, 99])
+                .unwrap()
+                .contains("speaks versions 98 to 99")
+        );
+        assert!(refusal([6, 6]).unwrap().contains("speaks version 6 of"));
         // Its second byte counted its recoveries.
         assert!(refusal([3, 6]).unwrap().contains("speaks version 3 of"));
     }

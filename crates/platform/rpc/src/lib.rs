@@ -9,6 +9,7 @@
 //! down, the link takes a *detour* through a *relay*: any other node that still reaches the peer.
 //! In a large cluster a coordinator's links also have *usual* relays, so that it has few peers.
 
+mod any_release;
 mod detour;
 mod dialer;
 mod frame;
@@ -30,6 +31,7 @@ mod wire;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use any_release::ask_any_release;
 pub use dialer::MAX_QUEUEING;
 pub use frame::{Label, labels};
 pub use generation::LatestGeneration;

@@ -145,7 +145,8 @@ impl ClusterMap {
 
     fn upgrade(&mut self, version: ClusterVersion) -> Option<()> {
         let predates_locales = self.predates_locales();
-        (self.is_established() && version > self.cluster_version()).then(|| {
+        // Every release must apply the log alike, whichever version is its oldest.
+        (self.is_established() && Some(version) > self.recorded_version()).then(|| {
             self.establishment = Establishment::Upgraded {
                 version,
                 predates_locales,

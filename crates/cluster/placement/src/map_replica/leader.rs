@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use base::{ClusterVersion, GroupId, KeyId, NodeId, ShardId, codec};
+use base::{GroupId, KeyId, NodeId, ShardId, codec};
 use multiraft::{Deposed, Leadership, Replicas};
 
 use super::State;
@@ -40,6 +40,7 @@ impl Leader<'_> {
         // cluster as one whose shards may start afresh.
         self.leadership.confirm().await?;
         self.check_versions(join.report.versions)?;
+        self.record_version_for(join.report.versions).await?;
         let applicant = &join.report.profile;
         let verdict = self.map_replica.map()?.judge(applicant, join.membership)?;
         if arrival == Arrival::Direct {
@@ -54,7 +55,6 @@ impl Leader<'_> {
             let map = self.map_replica.map()?;
             let may_be_in_one_history = applicant.role == Role::Data
                 && map.is_established()
-                && map.cluster_version() >= ClusterVersion::V7
                 && !base::planted!("count-out-a-data-nodes-id");
             let admit = match may_be_in_one_history {
                 true => Change::AdmitByHash,
@@ -160,7 +160,7 @@ impl Leader<'_> {
         }
     }
 
-    async fn propose(&self, change: &Change) -> Result<(), Deposed> {
+    pub(super) async fn propose(&self, change: &Change) -> Result<(), Deposed> {
         self.leadership.propose(codec::encode(change)).await
     }
 }

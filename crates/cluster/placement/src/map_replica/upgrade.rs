@@ -35,6 +35,17 @@ impl Leader<'_> {
         })
     }
 
+    /// A map that names no version was opened straight from an earlier one, at which a `node` of the
+    /// release before would take the cluster to be. So the map names its version before that node sees it.
+    pub(super) async fn record_version_for(&self, node: VersionRange) -> Result<(), Setback> {
+        let map = self.map_replica.map()?;
+        let in_force = map.cluster_version();
+        if node.oldest < in_force && map.is_established() && map.recorded_version().is_none() {
+            self.propose(&Change::Upgrade(in_force)).await?;
+        }
+        Ok(())
+    }
+
     /// Refuses a node that lacks the cluster's version, or the one that is being finalized.
     pub(super) fn check_versions(&self, node: VersionRange) -> Result<(), Setback> {
         let in_force = self.map_replica.map()?.cluster_version();

@@ -16,11 +16,11 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Address, ClusterId, ClusterVersion, GroupId, Host, NodeId, Signal, codec};
+use base::{ClusterId, GroupId, Host, NodeId, Signal, codec};
 use futures_util::future::join;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use multiraft::{Candidacy, Commons, Errand};
-use placement::messages::{AskReport, TIMEOUT};
+use placement::messages::TIMEOUT;
 use placement::{ClusterMap, NodeInfo, Reporter, Role, Standing, Survey};
 use rpc::{Links, Method, Server};
 use serde::{Deserialize, Serialize};
@@ -139,15 +139,23 @@ impl Register {
             }
         };
         let (keepers, groups) = (keepers_of(&map, role), groups_of(&map, role));
-        // Until then some replica may be of a release that reads no register.
-        let may_write = map.cluster_version() >= ClusterVersion::V7;
         let mut found = self.known.borrow().clone();
         let wanted = errands
             .iter()
             .filter_map(|it| Some((it.group, it.candidacy?)));
-        raise(&mut found, wanted.filter(|_| may_write));
+        raise(&mut found, wanted);
         let request = Merge(map.cluster(), found.clone());
-        let ask = async |it: &NodeInfo| (it.id, self.ask(&it.address, &map, &request).await);
+        let ask = async |it: &NodeInfo| {
+            (
+                it.id,
+                self.links
+                    .to(&it.address)
+                    .call(&request, TIMEOUT)
+                    .await
+                    .ok()
+                    .flatten(),
+            )
+        };
         let mut replies = FuturesUnordered::from_iter(keepers.iter().map(|it| ask(it)));
         let (mut heard, mut is_read) = (Vec::new(), false);
         while let Some((keeper, reply)) = replies.next().await {
@@ -159,7 +167,7 @@ impl Register {
                 && (is_most || replies.is_empty() && !base::planted!("read-from-most-keepers"));
             let is_done = |it: &&Arc<Errand>| match it.candidacy {
                 Some(_) if !base::planted!("register-with-most-keepers") => {
-                    may_write && heard.len() == keepers.len()
+                    heard.len() == keepers.len()
                 }
                 _ => is_read,
             };
@@ -167,21 +175,8 @@ impl Register {
                 errand.finish(found.get(&errand.group).copied());
             }
         }
-        if may_write {
-            self.merge(found).await;
-        }
+        self.merge(found).await;
         is_read.then_some(())
-    }
-
-    /// A map may be as old as the disk that it came from, so below version 7 the keeper's folder decides.
-    async fn ask(&self, keeper: &Address, map: &ClusterMap, request: &Merge) -> Option<Entries> {
-        let link = self.links.to(keeper);
-        if map.cluster_version() < ClusterVersion::V7
-            && link.call(&AskReport, TIMEOUT).await.ok()?.format? < ClusterVersion::V7
-        {
-            return Some(Entries::new());
-        }
-        link.call(request, TIMEOUT).await.ok()?
     }
 
     async fn merge(&self, entries: Entries) -> Entries {

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{ClusterVersion, GroupId, Host, NodeId, ShardId, Timestamp};
+use base::{GroupId, Host, NodeId, ShardId, Timestamp};
 use placement::{ClusterMap, Reporter};
 use rpc::Links;
 use shard::{CopyName, SetAside};
@@ -56,9 +56,7 @@ impl SavedMap {
         else {
             return self.advance(map).await;
         };
-        if map.cluster_version() < ClusterVersion::V7 {
-            map.check_succeeds(&saved, self.identity.membership.node, |_| true)?;
-        }
+
         self.reporter.offer_map(move || saved.clone());
         Ok(())
     }
@@ -121,9 +119,6 @@ impl SavedMap {
         parted: Option<Timestamp>,
         witnessed: &Witnessed,
     ) -> Result<Vec<CopyName>, DiskError> {
-        if map.cluster_version() < ClusterVersion::V7 {
-            return Ok(Vec::new());
-        }
         let of_all = (parted.is_some() || map.has_merged(&self.get()))
             .then(|| self.get().version() ^ parted.unwrap_or_default().0);
         let tickets = witnessed.lost_tickets(disk)?;
@@ -147,8 +142,7 @@ impl SavedMap {
     /// still joining two histories.
     pub fn awaits_a_merge_into(&self, map: &ClusterMap) -> bool {
         let saved = self.get();
-        map.cluster_version() >= ClusterVersion::V7
-            && map.lacks_changes_for(&saved, self.identity.membership.node)
+        map.lacks_changes_for(&saved, self.identity.membership.node)
             && (map.recovered_at() <= saved.recovered_at() || self.is_joining_histories())
     }
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use base::{ClusterVersion, Host, Timestamp};
+use base::{Host, Timestamp};
 use futures_util::future::join_all;
 use multiraft::Replicas;
 use pgwire::Service;
@@ -36,8 +36,7 @@ pub(crate) async fn resolve_last_commits(
     map: &ClusterMap,
     counts: impl Fn(&ShardInfo) -> bool,
 ) {
-    if map.cluster_version() < ClusterVersion::V7 || base::planted!("stop-with-commits-unresolved")
-    {
+    if base::planted!("stop-with-commits-unresolved") {
         return;
     }
     let oracle = oracle::Client::new(host, links, map.oracles());

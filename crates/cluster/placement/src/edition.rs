@@ -6,7 +6,6 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use base::ClusterVersion;
 use base::codec::{self, Malformed};
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +28,7 @@ pub(crate) struct Step {
 pub(crate) enum Update {
     Steps(Vec<Step>),
     Whole(Box<ClusterMap>),
-    /// The steps, if any, that follow a revision of the sender's. It needs cluster version 7.
+    /// The steps, if any, that follow a revision of the sender's.
     StepsFrom(Revision, Vec<Step>),
 }
 
@@ -80,7 +79,7 @@ impl Edition {
     /// The same for another node. A data node acts on its copy, so it is always told which history this is.
     pub fn steps_for(&self, role: Role, version: u64) -> Option<Update> {
         let steps = self.steps_since(version);
-        if role != Role::Data || self.map.cluster_version() < ClusterVersion::V7 {
+        if role != Role::Data {
             return Some(Update::Steps(steps?.1));
         }
         let none = (version >= self.map.version()).then(|| (self.map.revision(), Vec::new()));

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use base::{Address, ClusterVersion, ShardId};
+use base::{Address, ShardId};
 use placement::{ClusterMap, NodeInfo, REPLICAS, Role, Standing, Survey, Unavailable};
 
 /// What to do if a node's leaving would put a shard's copies closer together.
@@ -240,13 +240,12 @@ pub(super) fn check_replacement(
     }
     // A dead newcomer has no vote that the next would wait for, so it holds up no other's replacement.
     let is_newcomer = |node: &NodeInfo| oracle_membership.newcomers().any(|it| it == node);
-    // Nor has one that is demoted. But a leader of release 0.4.0 would wait for it all the same.
+    // Nor has one that is demoted.
     let status = survey.status();
     let is_demoted = |node: &NodeInfo| {
-        map.cluster_version() >= ClusterVersion::V7
-            && [&status.oracle, &status.map]
-                .iter()
-                .all(|it| it.demoted.contains(&node.name))
+        [&status.oracle, &status.map]
+            .iter()
+            .all(|it| it.demoted.contains(&node.name))
     };
     let mut others = others.filter(|it| !is_newcomer(it) && !is_demoted(it));
     match others.find(|it| it.standing == Standing::Active && survey.of(it).is_none()) {

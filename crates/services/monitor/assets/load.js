@@ -13,15 +13,12 @@ import { byId, element, number, percent, show, small, span } from "./page.js";
  * @property {number} errors
  * @property {Record<string, number>} errors_by_code
  * @property {Record<string, number>} sessions
- * @property {[seconds: number | null, count: number][]} ceilings Commits, by where their wide bucket ends.
- * @property {{latencies: Record<string, number>, conflicts: number} | null} traffic Absent until an upgrade is finalized.
+ * @property {{latencies: Record<string, number>, conflicts: number}} traffic
  */
 /** @typedef {Record<"at" | "commits" | "fast" | "retries" | "errors" | "p50" | "p99", number>} Point */
 
 /** A chart spans the first of these that holds all the points, in seconds. */
 const WINDOWS = [10, 30, 60, 120, 300];
-/** Stands for the end of the bucket that has none. */
-const LAST_CEILING_SECONDS = 3600;
 
 /** @type {Record<string, string>} */
 const ERRORS = {
@@ -46,11 +43,10 @@ export function showLoad(load) {
   last = load;
   const now = points.at(-1);
   const sessions = Object.values(load.sessions).reduce((sum, count) => sum + count, 0);
-  const bound = load.traffic ? "" : "up to ";
   show(
     "figures",
     figure("Commits a second", now && number(now.commits), now && `${percent(now.fast, now.commits)} on the fast path`),
-    figure("Latency, p99", now?.commits ? bound + span(now.p99) : undefined, now?.commits ? `median ${bound}${span(now.p50)}` : undefined),
+    figure("Latency, p99", now?.commits ? span(now.p99) : undefined, now?.commits ? `median ${span(now.p50)}` : undefined),
     figure("Errors a second", now && number(now.errors), code ? `mostly ${ERRORS[code] ?? code}` : "seen by clients"),
     figure("Retries a second", now && number(now.retries), "unseen by clients"),
     figure("Sessions", number(sessions), `${number(load.sessions.Active ?? 0)} active`),
@@ -68,7 +64,7 @@ function between(old, load) {
   const before = latencies(old);
   const counts = [...latencies(load)].map(([latency, count]) => [latency, count - (before.get(latency) ?? 0)]);
   const hasFallen = load.commits < old.commits || counts.some(([, count]) => count < 0);
-  if (seconds <= 0 || String(old.silent) !== String(load.silent) || !old.traffic !== !load.traffic || hasFallen) return undefined;
+  if (seconds <= 0 || String(old.silent) !== String(load.silent) || hasFallen) return undefined;
   /** @param {"commits" | "fast_commits" | "retries" | "errors"} name @returns {number} */
   const rate = (name) => Math.max(0, load[name] - old[name]) / seconds;
   const [p50, p99] = [0.5, 0.99].map((share) => quantile(share, counts));
@@ -84,12 +80,11 @@ function commonestError(old, load) {
 /** By SQLSTATE, or by cause where one has two. @param {Load} load @returns {Record<string, number>} */
 function errors({ errors_by_code: all, traffic }) {
   const { 40001: retriable = 0, ...rest } = all;
-  return traffic ? { ...rest, conflicts: traffic.conflicts, "from nodes that are away": retriable - traffic.conflicts } : all;
+  return { ...rest, conflicts: traffic.conflicts, "from nodes that are away": retriable - traffic.conflicts };
 }
 
 /** How many commits took so many seconds, the quickest first. @param {Load} load @returns {Map<number, number>} */
-function latencies({ ceilings, traffic }) {
-  if (!traffic) return new Map(ceilings.map(([seconds, count]) => [seconds ?? LAST_CEILING_SECONDS, count]));
+function latencies({ traffic }) {
   const starts = Object.keys(traffic.latencies).map(Number);
   return new Map(starts.sort((one, other) => one - other).map((it) => [it / 1e6, traffic.latencies[it]]));
 }

@@ -80,7 +80,6 @@ impl Scope<'_> {
             .filter(|it| it.ty == Some(Type::Citext));
         for argument in caseless {
             if call.function.schema.as_deref() == Some("pg_catalog")
-                && !self.resolver.keeps_old_results()
                 && !Function::named(&format!("citext.{}", call.function.name)).is_empty()
             {
                 let text = self.convert(argument.clone(), Type::Text)?;

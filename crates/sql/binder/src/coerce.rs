@@ -237,7 +237,7 @@ impl Scope<'_> {
         if to == Type::Record && typed.ty.is_some_and(Type::is_row) {
             return Ok(typed);
         }
-        if self.is_read_by_domain(&typed, (to, modifier)) && !self.resolver.keeps_old_results() {
+        if self.is_read_by_domain(&typed, (to, modifier)) {
             let collation = typed.collation;
             return Ok(self
                 .read_as_domain(typed, (to, modifier))?
@@ -365,14 +365,12 @@ impl Scope<'_> {
         value
     }
 
-    /// A stored expression has those that the next `ALTER DOMAIN` would give it: below version 7, all.
+    /// A stored expression has those that the next `ALTER DOMAIN` would give it.
     fn guards_for(&self, typed: &Typed, wanted: catalog::FullType, again: Guards) -> Guards {
         let is_same = (typed.ty, typed.modifier) == (Some(wanted.0), wanted.1);
         match self.clause() {
-            _ if !is_same || self.resolver.keeps_old_results() => Guards::All,
-            Clause::Stored(_) if self.resolver.cluster_version() < base::ClusterVersion::V7 => {
-                Guards::All
-            }
+            _ if !is_same => Guards::All,
+
             Clause::Stored(_) => Guards::Validated,
             _ => again,
         }

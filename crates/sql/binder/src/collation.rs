@@ -168,9 +168,8 @@ impl Scope<'_> {
             return None;
         };
         (given.locale()? != self.resolver.locale()
-            && !matches!(routine.body, Body::Standard { .. })
-            && self.resolver.cluster_version() >= base::ClusterVersion::V7)
-            .then_some(given)
+            && !matches!(routine.body, Body::Standard { .. }))
+        .then_some(given)
     }
 
     fn locale_for(&self, function: Function, collation: Derivation) -> Bound<Locale> {

@@ -82,7 +82,7 @@ impl Scope<'_> {
         } = operands[0];
         // A domain is compared as its base type, and so comes out as that.
         let is_domain = own.is_some_and(|ty| self.resolver.domain_base(ty, modifier) == own);
-        let modifier = modifier.filter(|_| !is_domain || self.resolver.keeps_old_results());
+        let modifier = modifier.filter(|_| !is_domain);
         operands[0].modifier = modifier;
         let (first, collation) = (operands[0].clone(), Derivation::among(&operands)?);
         let (mut operands, common) = self.comparable(operands)?;

@@ -27,7 +27,7 @@ pub(crate) fn empty() -> Namespace {
         zone: types::time::Zone::UTC,
         dates: Default::default(),
         intervals: Default::default(),
-        rules: Default::default(),
+
         vintage: types::Vintage::New,
         now: None,
         catalog: Catalog::new(Database::LEDGERLINE).into(),

@@ -87,10 +87,8 @@ impl Scope<'_> {
         match &self.views {
             Views::Running(bindings) => bindings.hidden_extensions.contains(&oid),
             Views::Expanding(view) => view.hidden_extensions.contains(&oid),
-            _ if self.made_with.is_some() || self.resolver.keeps_old_results() => false,
-            Views::Defining(_) if self.resolver.cluster_version() < base::ClusterVersion::V7 => {
-                false
-            }
+            _ if self.made_with.is_some() => false,
+
             Views::Defining(_) | Views::Outside => {
                 self.mention(oid.0);
                 let is_hidden = !self.finds_extension("citext", None);

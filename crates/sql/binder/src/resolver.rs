@@ -314,19 +314,9 @@ impl Resolver {
         (!ty.is_row() || domain.is_some()).then(|| found.oid())
     }
 
-    pub fn cluster_version(&self) -> base::ClusterVersion {
-        self.names.cluster_version
-    }
-
-    /// See [`catalog::Rules::Version6`].
-    pub fn keeps_old_results(&self) -> bool {
-        self.names.rules == catalog::Rules::Version6
-    }
-
-    /// Whether the text may be a dump's, or one that a coordinator of 0.4.0 would accept beside this one.
+    /// Whether the text is a dump's, which an earlier release may have written.
     pub fn allows_old_spellings(&self) -> bool {
         self.names.vintage == types::Vintage::Restored
-            || self.cluster_version() < base::ClusterVersion::V7
     }
 
     pub fn is_superuser(&self) -> bool {

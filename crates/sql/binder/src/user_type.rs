@@ -67,7 +67,7 @@ impl Scope<'_> {
         let may_be_old = self.views.referents().is_some()
             || self.made_with.is_some()
             || self.resolver.allows_old_spellings();
-        if (routines.is_empty() && may_be_old) || self.resolver.keeps_old_results() {
+        if routines.is_empty() && may_be_old {
             return Ok(false);
         }
         let Typed { ty, modifier, .. } = self.bind(value)?;
@@ -130,9 +130,7 @@ impl Scope<'_> {
             let (is_given, ty) = (object.clone().has_member(&column.name), column.ty);
             let constrain = |value| self.resolver.constrain(value, ty, column.modifier);
             let case = |arms: [Expr; 3]| Expr::Apply(Operation::Case, arms.into());
-            let value = if self.resolver.keeps_old_results()
-                || self.resolver.domain_base(ty, column.modifier).is_none()
-            {
+            let value = if self.resolver.domain_base(ty, column.modifier).is_none() {
                 constrain(case([is_given, new, old.expr]))
             } else {
                 // As in PostgreSQL, a field that is kept is not checked again, but one of no row is.

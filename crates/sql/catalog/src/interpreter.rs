@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use types::{Expr, SqlError, Value};
+use types::{Expr, SqlError, SqlState, Value};
 
 use crate::{
     Acl, Catalog, Column, Grant, Index, Oid, Privileges, Role, Routine, Schema, Source, Table,
@@ -11,22 +11,11 @@ use crate::{
 
 type Evaluate = dyn Fn(&Rc<Catalog>, &Expr, &[Value], Computed<'_>) -> Result<Value, SqlError>;
 
-/// By which release's rules routines give their results.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub enum Rules {
-    #[default]
-    Present,
-    /// Those of cluster version 6, with its mistakes. An index that was built under them keeps them
-    /// until it is built again, since its entries could not otherwise be found.
-    /// Generated columns keep them while the cluster is at that version, so that all coordinators agree.
-    Version6,
-}
-
 /// What an expression is worked out for.
 #[derive(Clone, Copy)]
 pub enum Computed<'a> {
     Index(&'a Index),
-    GeneratedColumn(Rules),
+    GeneratedColumn,
 }
 
 /// Gives what an expression that calls routines makes of a row. That must follow from the catalog
@@ -55,9 +44,10 @@ impl Catalog {
         row: &[Value],
         computed: Computed<'_>,
     ) -> Result<Value, SqlError> {
-        match expr.contains(&|it| it.routine().is_some()) {
-            true => self.interpreter.0(self, expr, row, computed),
-            false => expr.evaluate(row, &[]),
+        match computed {
+            _ if !calls_a_routine(expr) => expr.evaluate(row, &[]),
+            Computed::Index(index) if index.awaits_renewal() => Err(index.not_renewed()),
+            _ => self.interpreter.0(self, expr, row, computed),
         }
     }
 
@@ -127,29 +117,37 @@ impl Catalog {
         routines
     }
 
-    /// Where [`compute`](Self::compute) looks for names in a call of one of `routines`, unless that sets
-    /// a path. Each has its own, but under [`Rules::Version6`] those of an expression share one.
-    pub fn path_for(&self, routines: &[&Rc<Routine>]) -> Vec<&str> {
-        let own = routines.iter().filter_map(|it| self.schema(it.schema));
-        own.map(|it| it.name.as_str()).chain(["public"]).collect()
+    /// Where [`compute`](Self::compute) looks for names in a call of `routine`, unless that sets a path.
+    pub fn path_for(&self, routine: &Routine) -> Vec<&str> {
+        let own = self.schema(routine.schema).map(|it| it.name.as_str());
+        own.into_iter().chain(["public"]).collect()
     }
 }
 
 impl Index {
-    /// Those by which its routines, if it calls any, work out its entries.
-    pub fn rules(&self) -> Rules {
-        match self.personal_schemas {
-            Some(_) => Rules::Present,
-            None => Rules::Version6,
-        }
+    /// Whether it calls a routine, and was built below cluster version 7. Routines gave other results
+    /// then, so its entries cannot be found. It is neither read nor written until it is built again.
+    pub fn awaits_renewal(&self) -> bool {
+        self.personal_schemas.is_none() && self.expressions().any(calls_a_routine)
     }
+
+    /// The error of whatever would work out one of its entries, while it [awaits renewal](Self::awaits_renewal).
+    fn not_renewed(&self) -> SqlError {
+        let message = format!("index \"{}\" must be built again", self.name);
+        SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+            .with_detail("It was built by the rules of release 0.4.0, under which its function may have given other results.")
+            .with_hint("REINDEX builds it again. If that fails, drop it, correct the rows, and create it again.")
+    }
+}
+
+pub fn calls_a_routine(expr: &Expr) -> bool {
+    expr.contains(&|it| it.routine().is_some())
 }
 
 impl Table {
     /// Its indexes whose keys or predicates call routines.
     pub fn indexes_on_routines(&self) -> impl Iterator<Item = &Index> {
-        let calls = |expr: &Expr| expr.contains(&|it| it.routine().is_some());
-        (self.indexes.iter()).filter(move |it| it.expressions().any(calls))
+        (self.indexes.iter()).filter(|it| it.expressions().any(calls_a_routine))
     }
 
     /// Whether any of its indexes or generated columns calls a routine.

@@ -55,7 +55,7 @@ pub use constraint::{Constraint, Deferral, ForeignKey, Match, ReferentialAction,
 pub use entry::Entry;
 pub use extension::{AvailableExtension, Extension};
 pub use index::{Index, IndexKey, IndexMethod, IndexState, Uniqueness};
-pub use interpreter::{Computed, Interpreter, Rules};
+pub use interpreter::{Computed, Interpreter, calls_a_routine};
 pub use meaning::{Depth, Meaning};
 pub use namespace::{Namespace, SearchPath};
 pub use object::{Object, Oid, Schema};

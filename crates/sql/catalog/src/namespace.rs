@@ -19,7 +19,7 @@ pub struct Namespace {
     pub now: Option<types::time::Timestamp>,
     /// Definitions and plans may use nothing that a later version introduced.
     pub cluster_version: base::ClusterVersion,
-    pub rules: crate::Rules,
+
     pub vintage: types::Vintage,
 }
 

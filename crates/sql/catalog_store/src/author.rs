@@ -74,7 +74,7 @@ impl Request<'_> {
             zone: self.zone.clone(),
             dates: self.dates,
             intervals: Default::default(),
-            rules: Default::default(),
+
             vintage: self.vintage,
             now: self.now,
             cluster_version: self.cluster_version,
@@ -395,8 +395,7 @@ impl<'a> Author<'a> {
         if alteration.changed.is_empty() {
             return Ok(());
         }
-        let version = self.catalogs.coordinator.router().cluster_version();
-        let start = (version >= base::ClusterVersion::V7).then(|| self.txn.id().start());
+        let start = Some(self.txn.id().start());
         let mut changes: Vec<_> = (alteration.discarded.iter().copied())
             .map(|id| stored::table_tombstone(id, self.txn.catalog_epoch(), start))
             .collect();

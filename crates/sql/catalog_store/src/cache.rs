@@ -105,7 +105,8 @@ impl Catalogs {
             is_shedding: Rc::default(),
             outdated: Outdated::new(host, limits.memory).into(),
         };
-        if placement.map().cluster_version() < base::ClusterVersion::V7 {
+        // Its data directories may have been opened straight from version 6.
+        if placement.map().cluster_version() < base::ClusterVersion::V8 {
             host.spawn(catalogs.clone().adopt_older_slots());
         }
         // The coordinator must not own what owns it.
@@ -119,9 +120,6 @@ impl Catalogs {
     }
 
     async fn adopt_older_slots(self) {
-        self.placement
-            .map_when(|it| it.cluster_version() >= base::ClusterVersion::V7)
-            .await;
         changefeed::adopt_older_slots(&self.host, &self.coordinator, &self).await;
     }
 

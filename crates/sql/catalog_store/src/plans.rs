@@ -23,7 +23,6 @@ pub struct Outlook {
     pub search_path: SearchPath,
     /// A literal may leave out its time zone.
     pub style: Arc<str>,
-    pub rules: catalog::Rules,
 }
 
 /// The ways in which one statement has been planned lately.

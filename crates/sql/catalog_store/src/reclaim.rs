@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use base::{ClusterVersion, KeySpan, TableId, Timestamp};
+use base::{KeySpan, TableId, Timestamp};
 use catalog::Object;
 use coordinator::{Coordinator, Order, OwnWrites, Reader, Scan};
 use failure::Failure;
@@ -39,8 +39,7 @@ pub async fn reclaim_dropped_storage(
     if unused.is_empty() {
         return Ok(());
     }
-    let start =
-        (coordinator.router().cluster_version() >= ClusterVersion::V7).then(|| txn.id().start());
+    let start = Some(txn.id().start());
     let epoch = txn.catalog_epoch();
     txn.changes_catalog();
     for ids in unused.chunks(MAX_TOMBSTONES_IN_A_WRITE) {

@@ -74,7 +74,7 @@ impl Workspace {
                 zone: Zone::UTC,
                 dates: Default::default(),
                 intervals: Default::default(),
-                rules: Default::default(),
+
                 vintage: types::Vintage::New,
                 now: None,
             },

@@ -87,7 +87,6 @@ impl SessionState {
             actor: self.variables.actor(),
             search_path: self.variables.search_path().into(),
             style: self.variables.style_name(),
-            rules: self.calls.rules(),
         }
     }
 
@@ -108,10 +107,7 @@ impl SessionState {
     }
 
     pub(crate) fn cluster_version(&self) -> base::ClusterVersion {
-        match self.calls.rules() {
-            catalog::Rules::Present => self.placement.map().cluster_version(),
-            catalog::Rules::Version6 => base::ClusterVersion(6),
-        }
+        self.placement.map().cluster_version()
     }
 
     /// What names mean to it in this catalog.
@@ -122,7 +118,6 @@ impl SessionState {
             intervals: self.variables.style().intervals,
             now: None,
             vintage: self.variables.vintage(),
-            rules: self.calls.rules(),
             cluster_version: self.cluster_version(),
             catalog,
             actor: self.variables.actor(),

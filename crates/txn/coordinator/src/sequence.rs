@@ -1,6 +1,6 @@
 //! Moves sequences, which no transaction holds up or takes back.
 
-use base::{ClusterVersion, Key, Timestamp};
+use base::{Key, Timestamp};
 use oracle::Stamp;
 use protocol::{Advance, Advanced, Jump, Motion, Receipt, Retrace};
 use types::sequence::{Position, Progression};
@@ -23,16 +23,13 @@ impl Coordinator {
     }
 
     /// Shows `visit` its jumps between two moments. Returns a position that it reached from the second
-    /// by draws alone. Before cluster version 7 no jump is known, and that is simply where it stands.
+    /// by draws alone.
     pub async fn retrace(
         &self,
         counter: &Counter,
         [mut after, through]: [Timestamp; 2],
         mut visit: impl FnMut(Jump),
     ) -> Result<Position, TxnError> {
-        if self.0.router.cluster_version() < ClusterVersion::V7 {
-            return self.position_of(counter.clone()).await;
-        }
         loop {
             let Counter { key, progression } = counter.clone();
             let verb = Retrace {
@@ -118,12 +115,10 @@ impl Coordinator {
         }
         // A lease may lapse under a sound leader, and to draw again would then leave a gap.
         base::rare!("txn: a draw is confirmed after its lease");
-        let motion = match self.0.router.cluster_version() >= ClusterVersion::V7
-            // After a recovery, a term may have had another leader.
-            && !self.0.oracle.is_superseded(recent.generation)
-        {
-            true => Motion::AskAfter(drawn.leader),
-            false => Motion::LockIncarnation,
+        // After a recovery, a term may have had another leader.
+        let motion = match self.0.oracle.is_superseded(recent.generation) {
+            false => Motion::AskAfter(drawn.leader),
+            true => Motion::LockIncarnation,
         };
         let later = self.advance(counter, motion, None).await?;
         Ok((later.leader == drawn.leader).then_some(drawn))

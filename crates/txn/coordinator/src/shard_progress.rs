@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use base::{ClusterVersion, Slot, SlotRange, TxnId};
+use base::{Slot, SlotRange, TxnId};
 use futures_util::future::try_join_all;
 use protocol::{Attest, Progress};
 
@@ -60,10 +60,6 @@ impl Transaction {
         let (router, txn) = (&self.shared.router, self.id);
         if let Some(locks) = self.company.guards() {
             locks.confirm(&self.shared).await?;
-        }
-        // An older shard answers alike for locks that were lost, and for those of a write that it refused.
-        if router.cluster_version() < ClusterVersion::V7 {
-            return Ok(());
         }
         // A shard refuses a write on its merits only while it still has the writer's locks.
         let attested = self.refused_at.filter(|_| self.check_settled().is_err());

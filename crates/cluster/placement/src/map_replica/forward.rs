@@ -5,7 +5,7 @@
 
 use std::rc::Rc;
 
-use base::{ClusterVersion, GroupId, KeyId, NodeId};
+use base::{GroupId, KeyId, NodeId};
 use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ use crate::messages::{JOIN_TIMEOUT, Join, Setback};
 
 type Admission = Result<(NodeId, Rc<ClusterMap>), Setback>;
 
-/// An application, with the key that its sender proved. It needs cluster version 7.
+/// An application, with the key that its sender proved.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ForwardedJoin(Join, Option<KeyId>);
 
@@ -41,10 +41,7 @@ impl State {
         let leader = own
             .replica(GroupId::MAP)
             .and_then(|it| map.find_node(it.leader?));
-        let leader = leader.filter(|it| {
-            join.report.unreachable.contains(&it.address)
-                && map.cluster_version() >= ClusterVersion::V7
-        });
+        let leader = leader.filter(|it| join.report.unreachable.contains(&it.address));
         let link = self.links.to(&leader.ok_or(Setback::NotLeader)?.address);
         self.call_back(&join.report).await?;
         let answer = link.call(&ForwardedJoin(join.clone(), key), JOIN_TIMEOUT);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use base::{Address, ClusterVersion, Timestamp, codec};
+use base::{Address, Timestamp, codec};
 use futures_util::future::join_all;
 use placement::messages::TIMEOUT;
 use placement::{NodeInfo, Report, Role, ShardReport, Survey};
@@ -52,11 +52,7 @@ pub(super) async fn find_set_aside(
     links: &Links,
 ) -> Option<Vec<(Address, CopyName)>> {
     let map = survey.map.as_ref()?;
-    let may_have_any = |it: &&NodeInfo| {
-        map.cluster_version() >= ClusterVersion::V7
-            && survey.of(it).is_some()
-            && !map.has_removed(it.id)
-    };
+    let may_have_any = |it: &&NodeInfo| survey.of(it).is_some() && !map.has_removed(it.id);
     let nodes = Vec::from_iter(map.nodes_of(Role::Data).filter(may_have_any));
     let asked = (nodes.iter()).map(|it| links.to(&it.address).call(&AskSetAside, TIMEOUT));
     let mut copies = Vec::new();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use base::{ClusterVersion, Generation, GroupId, Host, Timestamp};
+use base::{Generation, GroupId, Host, Timestamp};
 use futures_util::future::join_all;
 use multiraft::Position;
 use placement::messages::{AskIncarnation, Reincarnate, TIMEOUT};
@@ -63,10 +63,10 @@ impl Fence {
             let earliest = next.last_copies.entry(group).or_insert(end);
             *earliest = end.min(*earliest);
         }
-        if !self.is_up() && is_of_version_7(survey) {
+        if !self.is_up() && survey.map.is_some() {
             next.note_lossless_since(self.incarnation.lossless_since());
         }
-        if is_of_version_7(survey) {
+        if survey.map.is_some() {
             next.remember_fork();
         }
         if next != self.incarnation || !self.is_up() {
@@ -84,12 +84,12 @@ impl Fence {
         next.forget_last_copies(
             next.last_copies.contains_key(&GroupId::ORACLE)
                 && !matches!(judgement, Judgement::Whole)
-                && is_of_version_7(survey)
+                && survey.map.is_some()
                 && !base::planted!("leap-only-at-last-copies"),
         );
         match judgement {
             Judgement::Pending => unreachable!("a fence is lifted only once it is judged"),
-            Judgement::Whole if self.incarnation.lacks_witnesses() || !is_of_version_7(survey) => {}
+            Judgement::Whole if self.incarnation.lacks_witnesses() || survey.map.is_none() => {}
             Judgement::Whole => next.note_lossless_since(self.incarnation.lossless_since()),
             Judgement::KeepLater => next.written_off = now,
             Judgement::GoBack(gap) => next.discard(gap),
@@ -182,8 +182,4 @@ impl Admin {
             self.rest(began, PAUSE).await;
         }
     }
-}
-
-fn is_of_version_7(survey: &Survey) -> bool {
-    (survey.map.as_ref()).is_some_and(|it| it.cluster_version() >= ClusterVersion::V7)
 }

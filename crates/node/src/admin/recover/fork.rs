@@ -6,7 +6,7 @@
 //! The oracles' groups have leaders. Each is treated as a last copy all the same, though no member is given
 //! up, so that its terms and timestamps leap past those of both histories.
 
-use base::{ClusterVersion, GroupId, Timestamp};
+use base::{GroupId, Timestamp};
 use multiraft::{Position, TERMS_LEAPT};
 use placement::messages::TIMEOUT;
 use placement::{ClusterMap, Finding, Incarnation, Prognosis, Report, Role, Survey};
@@ -27,8 +27,7 @@ pub(super) fn is_reported(survey: &Survey) -> bool {
 pub(super) fn supersedes_a_copy(survey: &Survey, map: &ClusterMap) -> bool {
     let dissents = |id| dissenters(survey).any(|it| it.profile == map.node(id).profile());
     let is_served = |shard| survey.reports.values().any(|it| it.serves(shard));
-    map.cluster_version() >= ClusterVersion::V7
-        && (map.shards().iter()).any(|it| is_served(it.id) && it.holders().any(dissents))
+    (map.shards().iter()).any(|it| is_served(it.id) && it.holders().any(dissents))
 }
 
 /// The last moment that all histories share, which is zero if that cannot be told. `None` if a node has not said.

@@ -2,7 +2,6 @@
 
 use std::rc::Rc;
 
-use base::ClusterVersion;
 use futures_util::future::join_all;
 use placement::messages::{AskMap, TIMEOUT};
 use placement::{ClusterMap, LostMaps, Report, Role, ShardInfo, Survey};
@@ -35,7 +34,7 @@ pub(super) async fn gather(links: &Links, survey: &Survey, map: &ClusterMap) -> 
         map.nodes_of(Role::Data)
             .filter_map(|it| Some((it, survey.of(it)?)))
     };
-    if map.cluster_version() < ClusterVersion::V7 || !nodes().any(|it| awaits_recovery(it.1)) {
+    if !nodes().any(|it| awaits_recovery(it.1)) {
         return None;
     }
     let asked = nodes().map(|(it, _)| links.to(&it.address).call(&AskMap { above: 0 }, TIMEOUT));

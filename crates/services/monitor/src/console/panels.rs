@@ -1,6 +1,5 @@
 //! What the console shows. The cluster's health and load need no SQL, and so are there in an outage.
 
-use base::ClusterVersion;
 use node::Node;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -21,18 +20,11 @@ impl Monitor {
     pub(super) async fn overview(&self, login: &Login) -> Result<Value, Refusal> {
         let question = async |node: Node| {
             let service = node.sql().expect("only a coordinator has a console");
-            let has_traffic = node
-                .map()
-                .is_some_and(|it| it.cluster_version() >= ClusterVersion::V7);
-            (
-                service.recorder().ask_cluster(Topic::Load).await,
-                has_traffic,
-            )
+            service.recorder().ask_cluster(Topic::Load).await
         };
         let asked = self.host.wall_clock();
         let (status, findings) = tokio::join!(self.status(), self.node.ask(question));
-        let (Findings { load, silent, .. }, has_traffic) =
-            findings.map_err(Refusal::unavailable)?;
+        let Findings { load, silent, .. } = findings.map_err(Refusal::unavailable)?;
         let status = status.ok();
         Ok(json!({
             "user": login.user,
@@ -49,8 +41,7 @@ impl Monitor {
                 "errors": load.errors.values().sum::<u64>(),
                 "errors_by_code": load.errors,
                 "sessions": load.sessions,
-                "ceilings": Vec::from_iter(load.commits.buckets()),
-                "traffic": has_traffic.then_some(load.traffic),
+                "traffic": load.traffic,
             },
         }))
     }

@@ -67,10 +67,9 @@ impl Editor<'_> {
             search_path: self.names.schemas().map(|it| it.oid).collect(),
             rows: Some(query.rows).filter(|it| !it.is_empty() || !query.mentions.is_empty()),
             hidden_extensions: self.hidden_extensions(&query.mentions),
-            tells_domains_apart: self.stores_bindings()
-                && (query.mentions.iter())
-                    .filter_map(|it| self.catalog().routine(*it))
-                    .any(|it| it.takes_a_domain()),
+            tells_domains_apart: (query.mentions.iter())
+                .filter_map(|it| self.catalog().routine(*it))
+                .any(|it| it.takes_a_domain()),
             mentions: query.mentions,
             comment: None,
         };
@@ -97,8 +96,7 @@ impl Editor<'_> {
     fn hidden_extensions(&self, mentions: &[Oid]) -> Vec<Oid> {
         let is_hidden = |oid: &Oid| {
             let home = self.catalog().extension(*oid).and_then(|it| it.schema);
-            self.stores_bindings()
-                && home.is_some_and(|home| self.names.schemas().all(|it| it.oid != home))
+            home.is_some_and(|home| self.names.schemas().all(|it| it.oid != home))
         };
         mentions.iter().copied().filter(is_hidden).collect()
     }

@@ -19,7 +19,7 @@ mod walk;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use catalog::{Catalog, Column, Extent, Index, Object, Oid, Privileges, Routine, Rules, Table};
+use catalog::{Catalog, Column, Extent, Index, Object, Oid, Privileges, Routine, Table};
 use types::{SqlError, SqlState};
 
 use crate::Bound;
@@ -64,10 +64,7 @@ impl<'a> Reaches<'a> {
         for expr in index.expressions() {
             named.extend(catalog.mentions(expr));
             let routines = catalog.routines_in(expr);
-            starts.extend(routines.iter().map(|it| match index.rules() {
-                Rules::Present => (it.oid, catalog.path_for(&[it])),
-                Rules::Version6 => (it.oid, catalog.path_for(&routines)),
-            }));
+            starts.extend(routines.iter().map(|it| (it.oid, catalog.path_for(it))));
             let read = crate::definition::columns_read(expr).into_iter();
             let read = read.filter_map(|at| table.columns.get(at));
             named.extend(read.filter_map(|it| catalog.type_owner(it.ty, it.modifier)));

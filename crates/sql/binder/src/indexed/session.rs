@@ -5,9 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use catalog::{
-    Actor, Body, Catalog, Extent, Index, Namespace, Object, Oid, Privileges, Routine, Rules,
-};
+use catalog::{Actor, Body, Extent, Namespace, Object, Oid, Privileges, Routine};
 use types::signature::Pattern;
 use types::time::{DateOrder, IntervalStyle, Zone};
 use types::{Category, Function, Operation, Service, Type};
@@ -22,12 +20,12 @@ pub fn unsuited_indexes(tables: impl Iterator<Item = Oid>, names: &Namespace) ->
     for table in tables.filter_map(|it| names.catalog.table(it)) {
         for index in table.indexes_on_routines() {
             let reach = reaches.of(table, index);
-            let is_outmoded =
-                index.rules() == Rules::Version6 && reach.heeds_rules(&names.catalog, index);
             // Its entries may rest on what a stranger's schema had or lacked, which nothing follows.
-            let may_be_stale =
-                reach.is_partial && (reach.has_handlers || index.rules() == Rules::Version6);
-            if is_outmoded || may_be_stale || !reach.is_as_recorded_in(index) || !reach.suits(names)
+            let may_be_stale = reach.is_partial && reach.has_handlers;
+            if index.awaits_renewal()
+                || may_be_stale
+                || !reach.is_as_recorded_in(index)
+                || !reach.suits(names)
             {
                 unsuited.insert(index.oid);
             }
@@ -37,27 +35,6 @@ pub fn unsuited_indexes(tables: impl Iterator<Item = Oid>, names: &Namespace) ->
 }
 
 impl Reach {
-    /// Whether its routines use anything for which [`Rules::Version6`] may give another result.
-    fn heeds_rules(&self, catalog: &Catalog, index: &Index) -> bool {
-        let called = index.expressions().flat_map(|it| catalog.routines_in(it));
-        let is_changed = |it: &super::Reached| match &it.object {
-            Object::Routine(routine) => match &routine.body {
-                _ if walk::extensions_with(&routine.name).next().is_some() => true,
-                Body::PlPgSql(text) => {
-                    has_any(text, &["record", "cursor", "query", "interval", "collate"])
-                }
-                Body::Sql(text) | Body::Standard { text, .. } => has_any(text, &["collate"]),
-                Body::Aggregate(_) => true,
-            },
-            Object::UserType(it) => !it.form.is_enum(),
-            Object::Extension(it) => it.name == "citext",
-            // A variable may take a collation, a domain or an interval's fields from a relation's column.
-            _ => true,
-        };
-        BTreeSet::from_iter(called.map(|it| it.schema)).len() > 1
-            || self.objects.values().any(is_changed)
-    }
-
     fn suits(&self, session: &Namespace) -> bool {
         let styles = self.styles_that_matter(session);
         self.visits.iter().all(|Visit { object, around }| {

@@ -116,8 +116,7 @@ impl Scope<'_> {
         is_listable: bool,
     ) -> Bound<Expr> {
         let (mut call, mut inputs) = (call.clone(), written.to_vec());
-        let is_distinct = matches!(call.arguments, CallArguments::Distinct(_))
-            && !self.resolver.keeps_old_results();
+        let is_distinct = matches!(call.arguments, CallArguments::Distinct(_));
         let schema = || Some("pg_catalog".to_owned());
         // Inputs are told apart as values of their parameters' types.
         let types = reading.patterns.iter().zip(reading.domains());
@@ -247,12 +246,7 @@ impl Scope<'_> {
                 Pattern::AnyArray | Pattern::AnyCompatibleArray => base == Some(ty.scalar()),
                 _ => base.is_some(),
             };
-            Some((
-                pattern,
-                argument
-                    .modifier
-                    .filter(|_| counts && self.may_carry_modifiers()),
-            ))
+            Some((pattern, argument.modifier.filter(|_| counts)))
         };
         patterns.iter().zip(arguments).filter_map(domain).collect()
     }
@@ -321,7 +315,7 @@ impl Scope<'_> {
 
     /// The array of a VARIADIC parameter. Each element is held to the domain of that, if it has one.
     fn gathered(&mut self, parameter: &Parameter, ty: Type, given: Vec<Typed>) -> Bound<Expr> {
-        let domain = (parameter.ty.modifier()).filter(|_| !self.resolver.keeps_old_results());
+        let domain = parameter.ty.modifier();
         let element = |it| match domain {
             Some(_) => self.fit_argument(it, parameter, (ty.scalar(), domain)),
             None => self.convert(it, ty.scalar()),

@@ -16,9 +16,6 @@ impl Scope<'_> {
     /// Whether to choose among `routines` in this way. A view or a standard body that was stored below
     /// cluster version 7 does so for good, and so goes on calling what it did.
     pub(super) fn chooses_as_of_old(&mut self, routines: &[Rc<Routine>]) -> bool {
-        if self.resolver.keeps_old_results() {
-            return true;
-        }
         if !routines.iter().any(|it| it.takes_a_domain()) {
             return false;
         }
@@ -27,7 +24,7 @@ impl Scope<'_> {
             Views::Running(bindings) => bindings.has_old_overloads,
             Views::Outside => self.made_with.is_some(),
             Views::Defining(_) => {
-                let is_old = self.defines_as_of_old();
+                let is_old = self.made_with.is_some();
                 self.wording.has_old_overloads |= is_old;
                 is_old
             }
@@ -38,19 +35,13 @@ impl Scope<'_> {
     pub(crate) fn keeps_old_choices(&self) -> bool {
         let takes_a_domain =
             |oid: &_| (self.resolver.routine(*oid)).is_some_and(|it| it.takes_a_domain());
-        self.resolver.keeps_old_results()
-            || match &self.views {
-                Views::Expanding(view) => {
-                    !view.tells_domains_apart && view.mentions.iter().any(takes_a_domain)
-                }
-                Views::Running(bindings) => bindings.has_old_overloads,
-                Views::Outside => self.made_with.is_some(),
-                Views::Defining(_) => self.defines_as_of_old(),
+        match &self.views {
+            Views::Expanding(view) => {
+                !view.tells_domains_apart && view.mentions.iter().any(takes_a_domain)
             }
-    }
-
-    fn defines_as_of_old(&self) -> bool {
-        self.made_with.is_some() || self.resolver.cluster_version() < base::ClusterVersion::V7
+            Views::Running(bindings) => bindings.has_old_overloads,
+            Views::Outside | Views::Defining(_) => self.made_with.is_some(),
+        }
     }
 }
 

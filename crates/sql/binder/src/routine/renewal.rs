@@ -24,7 +24,7 @@ pub fn with_renewed_calls(expr: &Expr, ty: Type, table: &Rc<Table>, catalog: &Rc
         intervals: Default::default(),
         now: None,
         cluster_version: base::ClusterVersion::V7,
-        rules: Default::default(),
+
         vintage: types::Vintage::New,
     };
     let mut inputs = Inputs::new(&[], Inference::FirstUse);

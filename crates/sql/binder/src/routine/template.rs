@@ -7,16 +7,8 @@
 use types::{Expr, Modifier, Record, Value};
 
 use super::ValueType;
-use crate::scope::{Clause, Scope};
-use crate::{Bound, ResultColumn};
 
-impl Scope<'_> {
-    /// A node below version 7 ignores them, and all must agree on what a stored expression gives.
-    pub(super) fn may_carry_modifiers(&self) -> bool {
-        !(matches!(self.clause(), Clause::Stored(_)) || self.resolver.keeps_old_results())
-            || self.resolver.cluster_version() >= base::ClusterVersion::V7
-    }
-}
+use crate::{Bound, ResultColumn};
 
 pub(super) fn template(columns: &[ResultColumn]) -> Bound<Vec<Expr>> {
     let fields = columns.iter().map(ResultColumn::field).collect();

@@ -100,10 +100,8 @@ pub fn fields_of(catalog: &Catalog, ty: Type) -> Option<Vec<(String, ValueType)>
 /// `name%ROWTYPE`
 pub fn row_type_of(names: &Namespace, name: &QualifiedName) -> Bound<Type> {
     let resolver = Resolver::new(names);
-    // What an index of cluster version 6 could compute, it must go on computing.
-    if let Some(schema) = name.schema.as_ref().filter(|it| resolver.is_closed(it))
-        && names.rules == catalog::Rules::Present
-    {
+
+    if let Some(schema) = name.schema.as_ref().filter(|it| resolver.is_closed(it)) {
         return Err(catalog::denied_for("schema", schema));
     }
     let oid = relation(name, &resolver)?.oid().map(Oid::of_row_type);

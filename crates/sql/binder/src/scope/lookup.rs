@@ -187,12 +187,10 @@ impl Scope<'_> {
     }
 
     /// As in PostgreSQL, a join's whole row loses a table's column when that is dropped, and so does not
-    /// depend on it. A coordinator of an earlier cluster version would go on showing it in a view.
+    /// depend on it.
     fn row_of_columns(&mut self, table: &QualifiedName) -> Bound<Typed> {
         let (depth, item) = self.item(table)?;
-        let may_shrink = !item.has_listed_columns
-            && (self.views.defines_a_body()
-                || self.resolver.cluster_version() >= base::ClusterVersion::V7);
+        let may_shrink = !item.has_listed_columns;
         let columns = Vec::from_iter(item.columns.iter().filter(|it| !it.is_dropped()).cloned());
         self.inputs.count_expressions(columns.len())?;
         let (width, mut parts, mut fields) = (columns.len(), Vec::new(), Vec::new());

@@ -20,7 +20,7 @@ pub fn show_key(catalog: &Rc<Catalog>, table: &Table, index: &Index, key: &Key) 
         zone: Zone::UTC,
         dates: Default::default(),
         intervals: Default::default(),
-        rules: Default::default(),
+
         vintage: types::Vintage::New,
         now: None,
     };

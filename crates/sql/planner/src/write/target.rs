@@ -183,17 +183,13 @@ impl Target {
         &self,
         mut values: Vec<Value>,
         kept: &[usize],
-        (writer, vintage, rules): (catalog::Oid, Vintage, catalog::Rules),
+        (writer, vintage): (catalog::Oid, Vintage),
         evaluate: impl Fn(&Expr, &[Value]) -> Result<Value, SqlError>,
     ) -> Result<NewRow, SqlError> {
-        for (position, renewed) in self.generated().iter().filter(|it| !kept.contains(&it.0)) {
-            let expr = match (&self.table.columns[*position].source, rules) {
-                (Source::Generated(stored), catalog::Rules::Version6) => stored,
-                _ => renewed,
-            };
+        for (position, expr) in self.generated().iter().filter(|it| !kept.contains(&it.0)) {
             let catalog = self.catalog_for(writer, vintage);
             values[*position] =
-                catalog.compute(expr, &values, catalog::Computed::GeneratedColumn(rules))?;
+                catalog.compute(expr, &values, catalog::Computed::GeneratedColumn)?;
         }
         let catalog::AdmittedRow {
             key,

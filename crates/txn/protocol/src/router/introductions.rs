@@ -5,7 +5,7 @@
 
 use std::cell::OnceCell;
 
-use base::{Address, ClusterVersion, HashMap, ShardId, SharedCell};
+use base::{Address, HashMap, ShardId, SharedCell};
 use oracle::PrimaryId;
 use rpc::Method;
 use serde::{Deserialize, Serialize};
@@ -43,9 +43,8 @@ impl Router {
     pub(super) fn stranger_to(&self, shard: ShardId) -> Option<PrimaryId> {
         let Introductions { oracle, met } = &self.0.introductions;
         let primary = oracle.get()?.issuer()?;
-        let is_due = met.borrow().get(&shard) != Some(&primary)
-            && self.cluster_version() >= ClusterVersion::V7
-            && !base::planted!("serve-a-primary-unmet");
+        let is_due =
+            met.borrow().get(&shard) != Some(&primary) && !base::planted!("serve-a-primary-unmet");
         is_due.then_some(primary)
     }
 

@@ -10,7 +10,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use base::{ClusterVersion, Signal, Term, TxnId};
+use base::{Signal, Term, TxnId};
 use oracle::{Continuation, Position, PrimaryId, Reliance, Unavailable};
 use protocol::{Meet, Refusal};
 use tokio::sync::Mutex;
@@ -83,7 +83,6 @@ impl Leader {
     pub fn trusts_finish(&self, txn: TxnId, recorded: Position) -> bool {
         let straddles = self.continuity.straddling.borrow().contains(&txn);
         self.continuity.term() == recorded.term && !straddles
-            || !self.may_meet()
             || base::planted!("finish-for-a-primary-unmet")
     }
 
@@ -107,7 +106,7 @@ impl Leader {
             let is_met = |it: &Continuity| {
                 it.term() == position.term && issuer.is_none_or(|id| it.has_met(id))
             };
-            if !is_met(own) && self.may_meet() {
+            if !is_met(own) {
                 (Box::pin(self.meet_unless(is_met)).await).or(Err(Unavailable))?;
             }
             if own.met.get() == met {
@@ -116,10 +115,6 @@ impl Leader {
                 return is_kept.then_some((answer, position)).ok_or(Unavailable);
             }
         }
-    }
-
-    fn may_meet(&self) -> bool {
-        self.node.router.cluster_version() >= ClusterVersion::V7
     }
 
     async fn meet_unless(&self, is_met: impl Fn(&Continuity) -> bool) -> Result<(), Refusal> {

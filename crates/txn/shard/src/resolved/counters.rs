@@ -10,7 +10,7 @@
 //! | the end of the shard's log, or a definition | the oracle's rows of it, and of the counters that replaced it |
 //! | the end of the oracle's log too | Nothing may be left, so it *leaps*, once for each loss that its row does not count |
 
-use base::{ClusterVersion, Key, Timestamp};
+use base::{Key, Timestamp};
 use oracle::Draw;
 use types::SqlError;
 use types::sequence::{CounterRow, Progression};
@@ -47,8 +47,7 @@ impl Leader {
     /// The end of the last recovery that may have lost a definition, and rolled nothing back.
     fn written_off(&self) -> Timestamp {
         let incarnation = self.node.bulletin.incarnation();
-        (incarnation.filter(|_| self.node.router.cluster_version() >= ClusterVersion::V7))
-            .map_or(Timestamp::ZERO, |it| it.written_off)
+        incarnation.map_or(Timestamp::ZERO, |it| it.written_off)
     }
 
     /// What the oracle has of a sequence's counters, unless the one at `key` has been opened since the last loss.
@@ -66,12 +65,8 @@ impl Leader {
         }
         let oracle = &self.node.oracle;
         loop {
-            if self.node.router.cluster_version() >= ClusterVersion::V7 {
-                if let Ok(recorded) = oracle.draws_of_sequence(key).await {
-                    return Ok(recorded);
-                }
-            } else if let Ok(own) = oracle.latest_draw(key, None).await {
-                return Ok(Vec::from_iter(own.map(|it| (key.clone(), it))));
+            if let Ok(recorded) = oracle.draws_of_sequence(key).await {
+                return Ok(recorded);
             }
         }
     }

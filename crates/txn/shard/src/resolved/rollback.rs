@@ -6,7 +6,7 @@
 
 use std::rc::Rc;
 
-use base::{ClusterVersion, SlotRange};
+use base::SlotRange;
 use multiraft::Deposed;
 use placement::Gap;
 
@@ -96,9 +96,7 @@ impl Replica {
                 (leader_term.log(&Command::RollBack(Rollback::Versions(retractions)))).await?;
             }
         }
-        if self.node.router.cluster_version() >= ClusterVersion::V7
-            && !base::planted!("roll-back-to-an-earlier-counter")
-        {
+        if !base::planted!("roll-back-to-an-earlier-counter") {
             self.log_extents(leader_term, (slots, gap)).await?;
         }
         leader_term

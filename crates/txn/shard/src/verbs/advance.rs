@@ -18,7 +18,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{ClusterVersion, Key, ShardId, Signal, Term, Timestamp, codec};
+use base::{Key, ShardId, Signal, Term, Timestamp, codec};
 use futures_lite::future::zip;
 use oracle::Draw;
 use protocol::{Advance, Advanced, Motion, Receipt, Refusal, Retrace, Retraced};
@@ -94,7 +94,7 @@ pub async fn advance(leader: Rc<Leader>, request: Advance) -> Result<Advanced, R
                 || base::planted!("give-back-numbers-behind-anothers")
             {
                 sequence.state.borrow_mut().position = earlier.before;
-                sequence.propose(&leader, &sequence.give_back_reserve(&leader));
+                sequence.propose(&leader, &sequence.give_back_reserve());
             }
             None
         }
@@ -142,7 +142,7 @@ impl Leader {
         for sequence in self.sequences.borrow().values() {
             let has_moved = sequence.take_back_unanswered();
             if (has_moved || sequence.has_reserve()) && !base::planted!("leave-with-a-reserve") {
-                drop(self.log(&sequence.give_back_reserve(self)));
+                drop(self.log(&sequence.give_back_reserve()));
             }
         }
     }
@@ -213,7 +213,7 @@ impl Leader {
         });
         (self.sequences.borrow_mut()).insert(key.clone(), sequence.clone());
         if before.row.leaps < row.leaps || left.is_some() {
-            sequence.propose(self, &sequence.give_back_reserve(self));
+            sequence.propose(self, &sequence.give_back_reserve());
         }
         self.spawn(self.clone().close_when_idle(sequence.clone()));
         Ok(sequence)
@@ -227,7 +227,7 @@ impl Leader {
                 continue;
             }
             if sequence.has_reserve() {
-                sequence.propose(&self, &sequence.give_back_reserve(&self));
+                sequence.propose(&self, &sequence.give_back_reserve());
             } else if sequence.state.borrow().logged == before {
                 self.sequences.borrow_mut().remove(&sequence.key);
                 return;
@@ -272,7 +272,7 @@ impl OpenSequence {
         let covered = state.used + u128::from(count);
         if covered > state.proposed {
             state.proposed = covered;
-            let command = state.overwrite(leader, &self.key, ahead);
+            let command = state.overwrite(&self.key, ahead);
             drop(state);
             self.propose(leader, &command);
         }
@@ -285,7 +285,7 @@ impl OpenSequence {
             state.left = Some(state.position);
             (state.position, state.jumped) = (to, at);
             drop(state);
-            self.propose(leader, &self.give_back_reserve(leader));
+            self.propose(leader, &self.give_back_reserve());
         }
     }
 
@@ -329,13 +329,13 @@ impl OpenSequence {
     }
 
     /// The command that takes the row to the true position. No earlier one covers a later draw.
-    fn give_back_reserve(&self, leader: &Leader) -> Command {
+    fn give_back_reserve(&self) -> Command {
         let mut state = self.state.borrow_mut();
         state.proposed += 1;
         state.used = state.proposed;
         let position = state.position;
         state.shown = (state.used, position);
-        state.overwrite(leader, &self.key, position)
+        state.overwrite(&self.key, position)
     }
 
     /// Logs the latest command that the state has made.
@@ -369,13 +369,13 @@ impl OpenSequence {
 }
 
 impl State {
-    fn overwrite(&mut self, leader: &Leader, key: &Key, position: Position) -> Command {
+    fn overwrite(&mut self, key: &Key, position: Position) -> Command {
         let version = |row| Version {
             committed: self.jumped,
             row,
         };
-        let is_finalized = leader.node.router.cluster_version() >= ClusterVersion::V7;
-        let (leaps, given) = (self.leaps, self.given.filter(|_| is_finalized));
+
+        let (leaps, given) = (self.leaps, self.given);
         let row = Some(
             CounterRow {
                 position,
@@ -389,9 +389,7 @@ impl State {
         let replaces = before.map(|it| version(it.row));
         let write = RowWrite { row, replaces };
         let (key, jumped, left) = (key.clone(), self.jumped, self.left.take());
-        if !is_finalized {
-            return Command::Overwrite(Box::new((key, write, jumped)));
-        }
+
         Command::MoveCounter(Box::new(CounterMove {
             key,
             write,

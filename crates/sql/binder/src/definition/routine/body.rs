@@ -7,7 +7,7 @@ use types::signature::{self, Coercion, Pattern};
 use types::{SqlError, SqlState, Type};
 
 use super::invalid;
-use super::unbound::without_bindings;
+
 use crate::definition::editor::Editor;
 use crate::definition::expression::quote_literal;
 use crate::routine::{BoundBody, bind_body, inputs_of};
@@ -45,10 +45,7 @@ impl Editor<'_> {
         if let Body::Standard { text, .. } = &mut body.routine.body {
             *text = body.wording.settle_literals(text, &self.names.zone)?;
         }
-        Ok(match self.stores_bindings() {
-            true => body.routine,
-            false => without_bindings(body.routine),
-        })
+        Ok(body.routine)
     }
 
     /// As in PostgreSQL, a new routine is no rival to the overloads that its body calls. It calls itself

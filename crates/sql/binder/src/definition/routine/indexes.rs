@@ -55,7 +55,7 @@ impl Editor<'_> {
     pub fn renew_calls(&self, table: &Rc<Table>, index: &mut Index) {
         let keys = index.keys.iter_mut().map(|it| (&mut it.value, it.ty));
         let all = keys.chain(index.predicate.iter_mut().map(|it| (it, Type::Boolean)));
-        for (expr, ty) in all.filter(|_| self.stores_bindings()) {
+        for (expr, ty) in all {
             *expr = crate::with_renewed_calls(expr, ty, table, &self.names.catalog);
         }
     }
@@ -73,13 +73,7 @@ impl Editor<'_> {
             let old = before.table(table.oid).map_or(&[][..], |it| &it.indexes);
             let is_new = |index: &&Index| old.iter().all(|it| it.id != index.id);
             for index in table.indexes_on_routines().filter(is_new) {
-                // Its reach is wanted under the present rules, which having any record gives it.
-                let index = &Index {
-                    personal_schemas: Some(Default::default()),
-                    ..index.clone()
-                };
-                let schemas = (self.stores_bindings())
-                    .then(|| reaches.of(table, index).personal_schemas().clone());
+                let schemas = Some(reaches.of(table, index).personal_schemas().clone());
                 self.change_table(table.oid, |_, table| {
                     index_mut(table, index.oid).personal_schemas = schemas;
                 });

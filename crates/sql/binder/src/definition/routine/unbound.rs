@@ -3,7 +3,7 @@
 //! Only a definition can change what such a body means. So each definition first binds them all, and
 //! runs as if they had been stored so. Afterwards:
 //!
-//! | | from version 7 | below it |
+//! | | if its owner may use the schemas that it names | if not |
 //! |---|---|---|
 //! | its text would now mean something else | it keeps the bindings | its text is written anew, to mean the same |
 //! | else, if the role acts as its owner | it keeps the bindings | it stays as it was |
@@ -77,10 +77,7 @@ impl Editor<'_> {
             (afresh.body == bound.body && now.body == bound.body)
                 || self.spelled(&afresh) == self.spelled(&now)
         });
-        if self.stores_bindings()
-            && *may_have_bindings
-            && (!means_the_same || self.rights().acts_as(now.owner))
-        {
+        if *may_have_bindings && (!means_the_same || self.rights().acts_as(now.owner)) {
             self.touched.insert(now.oid);
         } else if means_the_same {
             Rc::make_mut(&mut self.names.catalog).put(unbound.into());
@@ -89,11 +86,6 @@ impl Editor<'_> {
             self.put(respelled);
         }
         Ok(())
-    }
-
-    /// Whether every node can keep what a definition was bound to: a body's bindings, and omitted arguments.
-    pub fn stores_bindings(&self) -> bool {
-        self.names.cluster_version >= base::ClusterVersion::V7
     }
 
     fn names_of_body(&self, routine: &Routine) -> Namespace {
@@ -124,7 +116,7 @@ impl Editor<'_> {
     }
 }
 
-pub(super) fn without_bindings(mut routine: Routine) -> Routine {
+fn without_bindings(mut routine: Routine) -> Routine {
     if let Body::Standard { bindings, .. } = &mut routine.body {
         *bindings = None;
     }
@@ -148,5 +140,5 @@ fn cannot_keep(routine: &Routine) -> SqlError {
     let (kind, name) = (routine.kind.word(), &routine.name);
     let message = format!("this would change what the body of {kind} \"{name}\" means");
     SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
-        .with_hint("Finalize the cluster's upgrade, and create the routine again.")
+        .with_hint("Create the routine again.")
 }

@@ -266,7 +266,7 @@ impl Context<'_> {
 
     /// Whether a superuser is loading a dump, whose grants come last, and may change what the index's routines find.
     fn may_await_grants(&self, index: &Index) -> bool {
-        let (role, vintage, _) = self.services().writer();
+        let (role, vintage) = self.services().writer();
         vintage == types::Vintage::Restored
             && self.run.catalog.rights(role).is_superuser()
             && index

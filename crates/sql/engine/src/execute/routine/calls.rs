@@ -5,9 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use base::TableId;
-use catalog::{
-    Actor, Catalog, Extent, Need, Needs, Oid, Permit, Privileges, RoutineKind, Rules, Use,
-};
+use catalog::{Actor, Catalog, Extent, Need, Needs, Oid, Permit, Privileges, RoutineKind, Use};
 use planner::PlanContext;
 use types::{SqlError, SqlState};
 
@@ -32,7 +30,7 @@ pub struct Calls {
     is_level_lowered: Cell<bool>,
     /// See [`confined`](super::confined).
     are_confined: Cell<bool>,
-    rules: Cell<Rules>,
+
     /// The index whose reach they must stay within.
     index: Cell<Option<Oid>>,
     cursors: RefCell<BTreeMap<Rc<str>, Rc<RefCell<Cursor>>>>,
@@ -141,7 +139,7 @@ impl Calls {
             is_transaction_new: _,
             is_level_lowered: _,
             are_confined: _,
-            rules: _,
+
             index: _,
         } = self;
         let reopen = |it: &SavedCursor| {
@@ -157,18 +155,13 @@ impl Calls {
         self.is_transaction_new.replace(is_new)
     }
 
-    pub(super) fn confine(&self, rules: Rules, index: Option<Oid>) {
+    pub(super) fn confine(&self, index: Option<Oid>) {
         self.index.set(index);
         self.are_confined.set(true);
-        self.rules.set(rules);
     }
 
     pub(super) fn index(&self) -> Option<Oid> {
         self.index.get()
-    }
-
-    pub fn rules(&self) -> Rules {
-        self.rules.get()
     }
 
     pub fn are_confined(&self) -> bool {

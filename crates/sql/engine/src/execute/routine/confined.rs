@@ -9,7 +9,7 @@
 
 use std::rc::{Rc, Weak};
 
-use catalog::{Catalog, Computed, Database, Interpreter, Oid, Routine, Rules};
+use catalog::{Catalog, Computed, Database, Interpreter, Oid, Routine};
 use planner::{Plan, PlanContext};
 use types::{Columns, Operation, Service, SqlError, SqlState, Type, Value};
 
@@ -25,18 +25,16 @@ struct Confined<'a> {
     row: &'a [Value],
     /// Its session answers for the expression's other services, which a domain's check may have brought.
     outermost: &'a Rc<Routine>,
-    /// All that the expression calls.
-    routines: &'a [&'a Rc<Routine>],
-    rules: Rules,
+
     index: Option<Oid>,
 }
 
 impl Executor {
     pub(crate) fn interpreter(executor: Weak<Self>) -> Interpreter {
         Interpreter(Rc::new(move |catalog, expr, row, computed| {
-            let (rules, index) = match computed {
-                Computed::Index(index) => (index.rules(), Some(index.oid)),
-                Computed::GeneratedColumn(rules) => (rules, None),
+            let index = match computed {
+                Computed::Index(index) => Some(index.oid),
+                Computed::GeneratedColumn => None,
             };
             let routines = catalog.routines_in(expr);
             let row = Confined {
@@ -44,9 +42,7 @@ impl Executor {
                 catalog,
                 row,
                 outermost: routines.first().ok_or_else(gone)?,
-                routines: &routines,
-                rules,
-                index: index.filter(|_| rules == Rules::Present),
+                index,
             };
             expr.evaluate(&row, &[])
         }))
@@ -90,15 +86,12 @@ impl Confined<'_> {
         let (catalog, cluster) = (self.catalog, self.catalog.cluster());
         let owner = cluster.role(routine.owner).ok_or_else(gone)?;
         let database = Database::clone(cluster.database(catalog.database()).ok_or_else(gone)?);
-        let path = match self.rules {
-            Rules::Present => catalog.path_for(&[routine]),
-            Rules::Version6 => catalog.path_for(self.routines),
-        };
+        let path = catalog.path_for(routine);
         let path = Vec::from_iter(path.into_iter().map(types::identifier::quote));
         let path = [("search_path".to_owned(), path.join(", "))];
         let variables = Variables::log_in(owner, &path, &[], catalog)?;
         let session_state = SessionState::new(self.executor, owner.clone(), database, variables);
-        session_state.calls.confine(self.rules, self.index);
+        session_state.calls.confine(self.index);
         Ok(session_state)
     }
 }

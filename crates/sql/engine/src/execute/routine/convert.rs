@@ -96,11 +96,8 @@ impl Nest<'_> {
         let is_fit = match to.modifier {
             None => from.ty == to.ty || value.is_null(),
             Some(modifier) => {
-                let is_spared = || {
-                    modifier.as_domain().is_some()
-                        && self.session_state.calls.rules() == catalog::Rules::Present
-                };
-                (from.ty, from.modifier) == (to.ty, to.modifier) && (value.is_null() || is_spared())
+                (from.ty, from.modifier) == (to.ty, to.modifier)
+                    && (value.is_null() || modifier.as_domain().is_some())
             }
         };
         match is_fit {

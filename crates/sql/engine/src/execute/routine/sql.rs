@@ -177,10 +177,8 @@ impl Nest<'_> {
         let Body::Aggregate(aggregation) = &invocation.routine.body else {
             unreachable!("only an aggregate is folded")
         };
-        let is_present = self.session_state.calls.rules() == catalog::Rules::Present;
-        let mut state_type =
-            super::settle(aggregation.state, &invocation.routine, &invocation.types)?;
-        state_type.modifier = state_type.modifier.filter(|_| is_present);
+        let state_type = super::settle(aggregation.state, &invocation.routine, &invocation.types)?;
+
         let is_strict = match &aggregation.transition {
             Support::Routine(oid) => self
                 .catalog()
@@ -201,15 +199,9 @@ impl Nest<'_> {
             let is_skipped = is_strict && inputs.iter().any(|it| it.0.is_null());
             let mut arguments = vec![Variable::new(Value::Null, state_type.clone())];
             let types = invocation.input_domains.iter().zip(&invocation.types);
-            for ((mut input, from), (domain, ty)) in inputs.into_iter().zip(types) {
-                // Version 6 takes a first input for its state as it is.
-                let mut ty = ty.clone();
-                if awaits_first && !is_present {
-                    ty = from.into();
-                } else if is_present || !(is_skipped || input.is_null()) {
-                    input = (self.convert((input, ValueType::new(from, *domain)), &ty)).await?;
-                }
-                arguments.push(Variable::new(input, ty));
+            for ((input, from), (domain, ty)) in inputs.into_iter().zip(types) {
+                let input = (self.convert((input, ValueType::new(from, *domain)), ty)).await?;
+                arguments.push(Variable::new(input, ty.clone()));
             }
             if is_skipped {
                 continue;
@@ -227,10 +219,7 @@ impl Nest<'_> {
         if let Some(finish) = &aggregation.finish {
             let last = [Variable::new(state, state_type)];
             let result = self.call_support((finish, owner), &sites[1], &last).await?;
-            state = match is_present {
-                true => self.convert(result, &invocation.returns).await?,
-                false => result.0,
-            };
+            state = self.convert(result, &invocation.returns).await?;
         }
         Ok(Rows::just(vec![state]))
     }

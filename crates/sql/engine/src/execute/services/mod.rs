@@ -196,17 +196,9 @@ impl Services<'_> {
         Ok(values)
     }
 
-    /// Who writes rows, whether they are a dump's, and by which rules their columns are generated.
-    pub fn writer(&self) -> (Oid, types::Vintage, catalog::Rules) {
-        let rules = match self.session_state.cluster_version() >= base::ClusterVersion::V7 {
-            true => catalog::Rules::Present,
-            false => catalog::Rules::Version6,
-        };
-        (
-            self.current_role(),
-            self.session_state.variables.vintage(),
-            rules,
-        )
+    /// Who writes rows, and whether they are a dump's.
+    pub fn writer(&self) -> (Oid, types::Vintage) {
+        (self.current_role(), self.session_state.variables.vintage())
     }
 
     /// See [`Target::admit`].

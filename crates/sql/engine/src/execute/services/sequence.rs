@@ -368,8 +368,7 @@ impl Executor {
         txn: &coordinator::Transaction,
     ) -> Result<(), Failure> {
         let may_leap = txn.catalog_epoch().has_leapt_since(CatalogEpoch::default());
-        let version = self.coordinator.router().cluster_version();
-        if !(may_leap || is_replacement && version >= base::ClusterVersion::V7) {
+        if !(may_leap || is_replacement) {
             return Ok(());
         }
         let stored = (self.coordinator).set_position(counter(sequence), sequence.origin);

@@ -176,9 +176,7 @@ impl Interpreter<'_, '_> {
         for mut row in outcome.rows {
             for &(place, wanted) in &unfitted {
                 // It may be of the domain already, as that of `lag` is, though its column does not say so.
-                if row[place].is_null()
-                    || self.nest.session_state.calls.rules() == catalog::Rules::Version6
-                {
+                if row[place].is_null() {
                     continue;
                 }
                 row[place] = self

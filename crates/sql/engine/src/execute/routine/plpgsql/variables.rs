@@ -86,7 +86,6 @@ impl Interpreter<'_, '_> {
             DeclaredType::Given => unreachable!("no block declares one of these"),
         };
         let collation = match &variable.ty {
-            _ if self.nest.session_state.calls.rules() != catalog::Rules::Present => None,
             DeclaredType::Named(written) => binder::declared_collation(&names, written),
             DeclaredType::Like(other, None) => self.own_collations.get(other).copied(),
             _ => None,
@@ -151,7 +150,6 @@ impl Interpreter<'_, '_> {
             };
         }
         if let (Value::Text(text), Type::Interval) = (&value.0, ty.ty)
-            && self.nest.session_state.calls.rules() == catalog::Rules::Present
             && let Some(fields) = self.nest.catalog().await?.base_modifier(ty.modifier)
         {
             value = (fields.parse_interval(text)?.into(), ty.ty);
@@ -162,8 +160,7 @@ impl Interpreter<'_, '_> {
     /// The fields of a `record` keep the modifiers and domains of what it has just been given.
     fn keep_modifiers(&mut self, slot: Slot, modifiers: Option<FieldModifiers>) {
         let Variable { ty, value, .. } = &mut self.variables[slot];
-        let is_kept = self.nest.session_state.calls.rules() == catalog::Rules::Present;
-        if is_kept && ty.fields.is_some() && !value.is_null() {
+        if ty.fields.is_some() && !value.is_null() {
             ty.field_modifiers = modifiers;
         }
     }
@@ -336,16 +333,12 @@ impl Interpreter<'_, '_> {
         }
         let catalog = self.nest.catalog().await?;
         let domain = catalog.domain_of(array.ty, array.modifier);
-        Ok(
-            self.nest.session_state.calls.rules() == catalog::Rules::Present
-                && domain.is_some_and(|it| it.1.ty != array.ty),
-        )
+        Ok(domain.is_some_and(|it| it.1.ty != array.ty))
     }
 
-    /// Holds a value of which a part has changed to its own domain. Version 6 does so only for a whole variable.
+    /// Holds a value of which a part has changed to its own domain.
     async fn check_changed(&mut self, value: Value, ty: &ValueType) -> Result<Value, Failure> {
-        let is_present = self.nest.session_state.calls.rules() == catalog::Rules::Present;
-        match is_present && ty.modifier.is_some_and(|it| it.as_domain().is_some()) {
+        match ty.modifier.is_some_and(|it| it.as_domain().is_some()) {
             true => self.nest.convert((value, ty.ty), ty).await,
             false => Ok(value),
         }
@@ -445,7 +438,7 @@ impl Interpreter<'_, '_> {
     /// What a variable of a named row type holds when there is no row. No field's domain judges that.
     async fn row_of_nulls(&mut self, slot: Slot) -> Result<Option<Value>, Failure> {
         let ty = self.declared[slot].ty;
-        if ty == Type::Record || self.nest.session_state.calls.rules() != catalog::Rules::Present {
+        if ty == Type::Record {
             return Ok(None);
         }
         let Some(fields) = binder::fields_of(&*self.nest.catalog().await?, ty) else {

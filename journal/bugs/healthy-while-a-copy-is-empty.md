@@ -1,6 +1,6 @@
 # `status` says healthy while a wiped node's copy of a moving shard is still empty
 
-Status: open
+Status: mended
 
 **Found by** the last power cuts of 0.4.1, on bd428135, with seed 110876, in round 11 of 20. 0.4.0 has it too.
 
@@ -12,6 +12,11 @@ The harness stopped there, so that round's commits were not looked for. The ten 
 **Cause.** `Survey::waiting`, in `placement/src/diagnosis.rs`, excuses any replica that is being filled if its shard is moving, and not only the newcomer.
 A first guess was that a sound voter had fallen behind the [smaller log of a small disk](kx-no-room-after-a-drop.md). These nodes had the least size of log anyway.
 
-**Fix.** None has been tried, since it was found by the checks of the release. Only a replica that is not yet a voter should be excused.
+**Fix.** A replica that is being filled is excused only if its shard has its full number of complete replicas without it.
 
-**Test.** `a_cluster_is_not_healthy_while_a_wiped_copy_of_a_moving_shard_is_refilled` is expected to fail.
+| not chosen | why |
+|---|---|
+| Excuse no replica | Every move would turn a sound cluster `degraded`, and page whoever is on call. |
+| Excuse only a replica that is not a voter | A report does not say who votes, and a new field would work only after the next upgrade is finalized. The two rules differ only for the few log entries between a newcomer's catching up and its promotion. |
+
+**Test.** `a_cluster_is_not_healthy_while_a_wiped_replica_of_a_moving_shard_is_rebuilt`, whether the wiped node leaves or stays, and `a_cluster_stays_healthy_while_a_move_fills_an_extra_replica`.

@@ -216,18 +216,29 @@ impl Survey {
         peers.map(|peer| peer.name.clone()).collect()
     }
 
-    /// That a replica is being filled, as part of a move or a split, is nothing amiss.
+    /// What the node waits for. A replica that is being filled counts only if its group needs it.
     fn waiting(&self, report: &Report) -> Option<String> {
         let (None, Some(map)) = (&report.starting, &self.map) else {
             return report.starting.clone();
         };
-        let is_settled = |id| map.shard(id).is_some_and(|shard| !shard.is_moving());
         report.replicas.iter().find_map(|replica| {
             let wait = replica.waiting.as_ref()?;
             let is_filling = matches!(wait, Wait::Snapshot | Wait::CatchingUp);
-            let is_amiss = !is_filling || replica.group.shard().is_none_or(is_settled);
+            let is_amiss = !is_filling || !self.has_every_replica(map, replica.group);
             is_amiss.then(|| describe(wait, map))
         })
+    }
+
+    /// Whether `group` is a shard with its full number of complete replicas, as it is while a move adds
+    /// one more. The child of an unfinished split needs none, since its parent has the rows.
+    fn has_every_replica(&self, map: &ClusterMap, group: GroupId) -> bool {
+        let is_whole = |shard: &ShardInfo| {
+            let reports = shard.holders().filter_map(|id| self.of(map.node(id)));
+            let replicas = reports.filter_map(|report| report.replica(group));
+            let complete = replicas.filter(|it| it.can_vote && it.waiting.is_none());
+            complete.count() >= map.copies()
+        };
+        (group.shard()).is_some_and(|id| map.shard(id).is_none_or(is_whole))
     }
 
     fn shard(&self, map: &ClusterMap, shard: &ShardInfo) -> ShardStatus {

@@ -106,8 +106,6 @@ impl Admin {
             return Err(InitError::LaidOutOtherwise(laid_out));
         }
         let status = self.persist(deadline, || self.check_serving()).await?;
-        // A new cluster has no earlier release to go back to.
-        let _status_says_so_if_not = self.finalize_from(&status).await;
         match status.shards.iter().map(|it| it.group.replicas.len()).min() {
             Some(found) if found != copies => Err(InitError::CopiedOtherwise(found)),
             _ => Ok(status),

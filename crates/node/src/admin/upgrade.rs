@@ -5,7 +5,7 @@ use std::time::Duration;
 use base::ClusterVersion;
 use futures_util::future::join_all;
 use placement::messages::{MarkFormat, Upgrade};
-use placement::{ClusterStatus, Role, Unavailable};
+use placement::{Role, Unavailable};
 
 use super::Admin;
 
@@ -48,13 +48,7 @@ impl Admin {
         if !survey.is_conclusive() {
             return Err(UpgradeError::NoLeader);
         }
-        self.finalize_from(&survey.status()).await
-    }
-
-    pub(super) async fn finalize_from(
-        &self,
-        status: &ClusterStatus,
-    ) -> Result<Finalized, UpgradeError> {
+        let status = survey.status();
         let present = status
             .cluster_version
             .filter(|_| status.established)

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use base::VersionRange;
 use futures_util::future::join;
-use node::{Admin, InitError, InitOptions, NodeState};
+use node::{Admin, ClusterStatus, InitError, InitOptions, NodeState};
 use simhost::Conditions;
 
 use crate::cluster::{DATA, ORACLES, everyone, has_leaders, node, tell};
@@ -43,6 +44,30 @@ fn init_through_one_oracle_spreads_shards_over_the_nodes_that_are_waiting() {
             (4, 3)
         );
         assert_eq!(status.nodes.iter().filter(|node| node.primary).count(), 1);
+    });
+}
+
+fn assert_speaks_of_no_upgrade(status: &ClusterStatus) {
+    let remarks = status.remarks().concat().join("\n");
+    assert!(!remarks.contains("cluster version"), "{remarks}");
+    if status.established {
+        let newest = VersionRange::THIS_BUILD.newest;
+        assert_eq!(status.cluster_version, Some(newest));
+    }
+}
+
+#[test]
+fn a_new_cluster_has_no_upgrade_to_finalize_at_any_moment_of_its_founding() {
+    tell(async |cluster| {
+        cluster.start(&everyone());
+        let watching = async {
+            let admin = cluster.admin();
+            for _ in 0..500 {
+                (admin.status().await.iter()).for_each(assert_speaks_of_no_upgrade);
+                cluster.sim.sleep(Duration::from_millis(5)).await;
+            }
+        };
+        assert_speaks_of_no_upgrade(&join(cluster.init(), watching).await.0.unwrap());
     });
 }
 
@@ -142,7 +167,9 @@ fn an_init_cut_short_by_a_power_cut_and_a_lost_disk_can_be_repeated() {
                 matches!(outcome, Ok(_) | Err(InitError::AlreadyFounded)),
                 "{outcome:?}"
             );
-            assert_eq!(cluster.healthy().await.nodes.len(), 7);
+            let status = cluster.healthy().await;
+            assert_eq!(status.nodes.len(), 7);
+            assert_speaks_of_no_upgrade(&status);
         });
     }
 }

@@ -1,11 +1,7 @@
 //! Open bugs that `tests/known-bugs` cannot stage. Each story asserts the right behaviour, and is
 //! expected to fail.
 
-use std::time::Duration;
-
-use node::{Health, Spread};
-
-use crate::cluster::{A_WHILE, DATA, ORACLES, Recover, everyone, has_leaders, tell};
+use crate::cluster::{A_WHILE, DATA, ORACLES, Recover, has_leaders, tell};
 use crate::last_copy::fill;
 use crate::rot::{found_with_rows, in_shard};
 
@@ -58,41 +54,5 @@ fn a_node_restarts_just_as_another_dies() {
         cluster.crash(&["data-1", "data-2"]);
         cluster.start(&["data-2"]);
         assert!(has_leaders(&cluster.settled().await), "a group waits");
-    });
-}
-
-/// See journal/bugs/healthy-while-a-copy-is-empty.md.
-#[test]
-#[should_panic(expected = "it is called healthy")]
-fn a_cluster_is_not_healthy_while_a_wiped_copy_of_a_moving_shard_is_refilled() {
-    tell(async |cluster| {
-        for name in everyone() {
-            let mut config = cluster.config(name);
-            let replica = &mut config.settings.replica;
-            (replica.copy_bytes_per_second, replica.snapshot_chunk_bytes) = (20_000, 2_000);
-            (replica.log_tail_bytes, replica.flush_every_bytes) = (0, 10_000);
-            drop(cluster.launch(name, config));
-        }
-        cluster.init().await.unwrap();
-        cluster.healthy().await;
-        let notes = "CREATE TABLE notes AS SELECT generate_series(1, 100) id, repeat('x', 10000)";
-        cluster.connect().await.query(notes).await.unwrap();
-        // The logs are cut meanwhile, so a copy takes a snapshot.
-        cluster.sim.sleep(Duration::from_secs(120)).await;
-        cluster.wipe(&[DATA[2]]);
-        let wiped = (cluster.launch(DATA[2], cluster.config(DATA[2])).await).unwrap();
-        let health_soon = async || {
-            cluster.sim.sleep(Duration::from_secs(3)).await;
-            cluster.status_when(|_| true).await.health()
-        };
-        assert_eq!(health_soon().await, Health::Degraded);
-        cluster
-            .launch("data-4", cluster.config("data-4"))
-            .await
-            .unwrap();
-        cluster.admin().drain(DATA[2], Spread::Keep).await.unwrap();
-        let health = health_soon().await;
-        assert!(wiped.replica_statuses().iter().any(|it| !it.can_vote));
-        assert_ne!(health, Health::Healthy, "it is called healthy");
     });
 }

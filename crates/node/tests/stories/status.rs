@@ -1,8 +1,10 @@
 //! What an operator is told when a group waits, and what vouching does about it.
 
-use node::{NodeState, VouchError};
+use std::time::Duration;
 
-use crate::cluster::{Cluster, ORACLES, has_leaders, node, tell};
+use node::{Health, NodeState, Spread, VouchError};
+
+use crate::cluster::{Cluster, DATA, ORACLES, everyone, has_leaders, node, tell};
 
 /// Leaves `restarted` unable to learn whether its disk is old.
 async fn strand(cluster: &Cluster<'_>, restarted: &str, gone: &str) {
@@ -127,5 +129,62 @@ fn there_is_no_vouching_for_an_empty_disk_a_sound_node_or_a_stranger() {
             admin.vouch("data-4").await,
             Err(VouchError::NoSuchNode(_))
         ));
+    });
+}
+
+/// Founds a cluster in which a new replica needs a snapshot, which takes many seconds to send.
+async fn found_with_slow_snapshots(cluster: &Cluster<'_>) {
+    for name in everyone() {
+        let mut config = cluster.config(name);
+        let replica = &mut config.settings.replica;
+        (replica.copy_bytes_per_second, replica.snapshot_chunk_bytes) = (20_000, 2_000);
+        (replica.log_tail_bytes, replica.flush_every_bytes) = (0, 10_000);
+        drop(cluster.launch(name, config));
+    }
+    cluster.init().await.unwrap();
+    cluster.healthy().await;
+    let notes = "CREATE TABLE notes AS SELECT generate_series(1, 100) id, repeat('x', 10000)";
+    cluster.connect().await.query(notes).await.unwrap();
+    // The logs are truncated meanwhile.
+    cluster.sim.sleep(Duration::from_secs(120)).await;
+}
+
+async fn health_soon(cluster: &Cluster<'_>) -> Health {
+    cluster.sim.sleep(Duration::from_secs(3)).await;
+    cluster.status_when(|_| true).await.health()
+}
+
+/// Starts `data-4`, and has every shard move to it from the node `drained`.
+async fn start_moving(cluster: &Cluster<'_>, drained: &str) -> node::Node {
+    let newcomer = cluster.launch("data-4", cluster.config("data-4"));
+    let newcomer = newcomer.await.unwrap();
+    cluster.admin().drain(drained, Spread::Keep).await.unwrap();
+    newcomer
+}
+
+#[test]
+fn a_cluster_is_not_healthy_while_a_wiped_replica_of_a_moving_shard_is_rebuilt() {
+    for drained in [DATA[2], DATA[0]] {
+        tell(async |cluster| {
+            found_with_slow_snapshots(cluster).await;
+            cluster.wipe(&[DATA[2]]);
+            let wiped = (cluster.launch(DATA[2], cluster.config(DATA[2])).await).unwrap();
+            assert_eq!(health_soon(cluster).await, Health::Degraded);
+            start_moving(cluster, drained).await;
+            let health = health_soon(cluster).await;
+            assert!(wiped.replica_statuses().iter().any(|it| !it.can_vote));
+            assert_eq!(health, Health::Degraded);
+        });
+    }
+}
+
+#[test]
+fn a_cluster_stays_healthy_while_a_move_fills_an_extra_replica() {
+    tell(async |cluster| {
+        found_with_slow_snapshots(cluster).await;
+        let newcomer = start_moving(cluster, DATA[2]).await;
+        let health = health_soon(cluster).await;
+        assert!(newcomer.replica_statuses().iter().any(|it| !it.can_vote));
+        assert_eq!(health, Health::Healthy);
     });
 }

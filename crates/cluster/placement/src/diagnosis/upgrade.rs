@@ -29,7 +29,9 @@ impl ClusterStatus {
     }
 
     pub(super) fn remark_on_upgrade(&self) -> Option<String> {
-        let next = self.offered_version()?;
+        // With no leader, the oracles may show the map as it was flushed before its last upgrade.
+        let is_map_current = self.established && self.map.leader.is_some();
+        let next = self.offered_version().filter(|_| is_map_current)?;
         let is_marked = |it: &NodeStatus| it.format >= Some(next);
         Some(match self.laggards(next) {
             Some(laggards) => format!("the upgrade to cluster version {next} waits for {laggards}"),

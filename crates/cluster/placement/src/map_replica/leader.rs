@@ -153,9 +153,14 @@ impl Leader<'_> {
         groups.all(|group| started.contains(&group))
     }
 
-    /// If this leader is deposed first, its successor will do the same.
+    /// Ends the founding. A new cluster has no earlier release to go back to, so the same log entry gives
+    /// it the newest cluster version that its nodes support. If this leader is deposed first, its
+    /// successor will do the same.
     pub async fn establish(&self) {
-        if self.propose(&Change::Establish).await.is_ok() {
+        let version = self.newest_common_version().await;
+        self.propose_all(&[Change::Establish, Change::Upgrade(version)])
+            .await;
+        if self.map_replica.is_established() {
             tracing::info!("the cluster is established");
         }
     }

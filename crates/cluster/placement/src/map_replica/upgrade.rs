@@ -10,6 +10,7 @@ use futures_util::future::join_all;
 use super::Leader;
 use crate::map::Change;
 use crate::messages::{AskReport, Setback, TIMEOUT};
+use crate::survey::ask_each;
 use crate::{NodeInfo, Refusal, Role};
 
 impl Leader<'_> {
@@ -24,6 +25,16 @@ impl Leader<'_> {
             self.propose_all(&[Change::Upgrade(version)]).await;
         }
         Ok(self.map_replica.map()?.cluster_version())
+    }
+
+    /// The newest cluster version that this node supports, and every member that answers.
+    pub(super) async fn newest_common_version(&self) -> ClusterVersion {
+        let state = self.map_replica;
+        let map = state.map().ok();
+        let members = map.iter().flat_map(|map| map.members());
+        let reports = ask_each(&state.links, members.map(|it| &it.address), &AskReport).await;
+        let versions = reports.iter().map(|it| it.versions.newest);
+        versions.fold(state.reporter.versions().newest, Ord::min)
     }
 
     async fn is_ready(&self, node: &NodeInfo, version: ClusterVersion) -> bool {

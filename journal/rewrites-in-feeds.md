@@ -1,5 +1,7 @@
 # What a feed sends for a rewrite
 
+This design was [removed in 0.5.0](no-rewrites-in-feeds.md). Its code is in `c7334814`.
+
 ## The problem
 
 PostgreSQL sends nothing for a rewriting `ALTER TABLE`, so its users run the same statement on a copy. Call that copy *converted*. The manual of 0.4.0 promised the new values, so a copy of ours may have run the *plain* statement.

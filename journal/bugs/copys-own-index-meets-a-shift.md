@@ -1,6 +1,6 @@
 # A copy's own unique index stops it when a rewrite shifts keys
 
-Status: open
+Status: mended: a feed [sends nothing for a rewrite](../no-rewrites-in-feeds.md)
 
 **Found by** a tester of connectors. The copy followed 0.4.0, which deleted and inserted such rows.
 

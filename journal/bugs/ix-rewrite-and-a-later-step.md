@@ -1,6 +1,6 @@
 # A rewrite and a later step of its transaction stop a subscriber
 
-Status: mended, unless the writes between the steps do more than a backfill
+Status: mended: a feed [sends nothing for a rewrite](../no-rewrites-in-feeds.md)
 
 **Found by** a tester of [the fix before](ix-rewrite-under-an-old-name.md), which had caused the first way, and by a tester of the operator's tools.
 

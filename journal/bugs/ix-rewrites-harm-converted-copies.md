@@ -1,6 +1,6 @@
 # A rewrite harmed copies that are right against PostgreSQL
 
-Status: mended, but for [what no stream can do](../rewrites-in-feeds.md#what-no-stream-can-do)
+Status: mended: a feed [sends nothing for a rewrite](../no-rewrites-in-feeds.md)
 
 **Found by** a tester of change feeds. The last way was found by reading, while mending the others.
 

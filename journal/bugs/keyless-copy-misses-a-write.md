@@ -1,6 +1,6 @@
 # A copy misses a write that precedes a later step of its transaction
 
-Status: open. A fix was tried and undone. A copy of PostgreSQL 15 is wrong in the same way
+Status: no bug: PostgreSQL does the same, and the manual says so. See [the decision](../no-rewrites-in-feeds.md)
 
 **Found by** a tester of change feeds.
 

@@ -1,6 +1,6 @@
 # A new serial key doubled a subscriber's rows
 
-Status: mended, in that the subscriber stops, as it did with 0.4.0. Open for a lone key on a copy that has rows from elsewhere
+Status: mended: such a rewrite is [refused](../no-rewrites-in-feeds.md)
 
 **Found by** a tester of connectors.
 

@@ -34,7 +34,10 @@ DELETE FROM loose;
 INSERT INTO coded VALUES (1, 'x', 0);
 UPDATE coded SET n = 1;
 UPDATE coded SET code = 'y';
+-- Only Ledgerline warns that a rewrite is not sent.
+SET client_min_messages = error;
 ALTER TABLE coded ALTER n TYPE numeric;
+RESET client_min_messages;
 DELETE FROM coded;
 INSERT INTO days VALUES (1, 10), (11, 20), (12, 30);
 INSERT INTO scratch VALUES (1);

@@ -36,7 +36,8 @@ subscribe() {
   kill "${served:?}"
   sql -c 'INSERT INTO transfers SELECT -n, 1, 2, 0 FROM generate_series(1, 100000) n'
   # These values change, though each stays equal to what it was.
-  sql -c 'UPDATE rates SET rate = round(rate, 3 - id)' -c 'ALTER TABLE rates ALTER fee TYPE numeric USING round(fee, 4)'
+  sql -c 'UPDATE rates SET rate = round(rate, 3 - id)' -c 'ALTER TABLE rates ALTER fee TYPE numeric USING round(fee, 4)' \
+    -c 'UPDATE rates SET fee = fee'
   eventually has_caught_up
   warehouse -c 'DROP SUBSCRIPTION books'
   eventually has_no_slot

@@ -1,6 +1,6 @@
 """A write is sent as PostgreSQL sends it, whatever the later steps of its transaction do to its table."""
 
-from feed_migrations import KEYED, LOOSE, migrate, spelled
+from feed_migrations import spelled
 from feeds import expect_alike, feed, open_feed, subscribed
 from rig import case, expect
 
@@ -8,7 +8,7 @@ KEYLESS = "CREATE TABLE T (id int, code int, amount int, note text); ALTER TABLE
 ROWS, KEY = "INSERT INTO T SELECT n, n, 100, n FROM generate_series(1, 6) n", "ALTER TABLE T ADD PRIMARY KEY (id)"
 UPDATE, DELETE = "UPDATE T SET code = code + 100", "DELETE FROM T WHERE id = 3"
 INSERT = "INSERT INTO T VALUES (50, 50, 50, '50'), (51, 51, 51, '51')"
-DOUBLE = "ALTER TABLE T ALTER amount TYPE numeric [USING amount * 2]"
+DOUBLE = "ALTER TABLE T ALTER amount TYPE numeric USING amount * 2"
 GENERATE = "ALTER TABLE T ADD twice bigint GENERATED ALWAYS AS (amount * 2) STORED; ALTER TABLE T ALTER twice DROP EXPRESSION"
 
 
@@ -54,7 +54,7 @@ def a_keyless_copy_may_add_a_later_column_without_its_default(db):
 
 @case("hang")
 def a_write_before_a_using_is_sent_once_as_it_was_made(db):
-    """The rewrite's own changes may follow it."""
+    """The rewrite that follows it does not change its old row."""
     run = db.session()
     run("CREATE FUNCTION triple(int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN $1 * 3; END $$", "CREATE PUBLICATION books FOR ALL TABLES")
     usings = [DOUBLE, "ALTER TABLE T ALTER amount TYPE int USING triple(amount)", "ALTER TABLE T ALTER id TYPE int USING id + 10"]
@@ -65,21 +65,3 @@ def a_write_before_a_using_is_sent_once_as_it_was_made(db):
         deletes = [old for kind, old, _ in feed(run) if kind == "D"]
         expect(deletes == [("3", "3", "100", "3")], f"after {key} and {using}, the feed deletes {deletes}")
         run("SELECT pg_drop_replication_slot('reader')")
-
-
-@case("wrong", control=False)
-def a_keyless_copy_that_ran_a_later_step_misses_no_write(db):
-    """Open, and so with PostgreSQL: the copy no longer has the write's old row."""
-    migrate(db, [LOOSE, DELETE, DOUBLE], [LOOSE, DELETE, "ALTER TABLE T ADD unit int DEFAULT 5"], skips="^DELETE")
-
-
-@case("wrong", control=False)
-def a_copy_that_ran_a_later_using_on_its_key_misses_no_write(db):
-    """Open, and so with PostgreSQL: no row has the write's key there."""
-    migrate(db, [KEYED, DELETE, "ALTER TABLE T ALTER id TYPE bigint USING id + 10"], skips="^DELETE")
-
-
-@case("wrong", control=False)
-def a_written_row_gets_a_column_that_is_generated_once_afterwards(db):
-    """Open, and so with PostgreSQL: the copy no longer generates it when the write arrives."""
-    migrate(db, [KEYED, "UPDATE T SET amount = 9", GENERATE], skips="^UPDATE")

@@ -1,7 +1,7 @@
 """Random migrations of several steps in one transaction, under a real subscriber. FEED_SEEDS=100-500 runs other seeds than the gate's.
 
-Each table has a migration of its own. Its copy runs all of the definitions first, either as they are or without their USINGs, and
-must end equal to its source. One that ran them as they are must also keep its own column.
+Each table has a migration of its own. Its subscriber runs all of the definitions first, must end equal to its source, and must
+keep a column of its own.
 """
 
 import random
@@ -24,7 +24,7 @@ class Migration:
         self.name, self.random = name, random.Random(name)
         pick = self.pick = self.random.choice
         self.key, self.unique = pick(["a", "a", None]), {it for it in NUMBERS[1:] if pick([True, False, False])}
-        self.is_full, self.has_using = not self.key or pick([True, False, False]), pick([True, False])
+        self.is_full = not self.key or pick([True, False, False])
         self.has_twins = not self.key and not self.unique and pick([True, False])
         # With no key, PostgreSQL finds only rows whose own columns are null.
         self.keeps_a_key = bool(self.key)
@@ -43,7 +43,7 @@ class Migration:
         column = pick(self.open or [None])
         match pick(["using"] * 4 + ["retype", "retype", "widen", "key", "key", "unique", "add", "delete", "update", "undo"]):
             case "using" if column:
-                return [f"ALTER TABLE T ALTER {column} TYPE {pick(['int', 'bigint'])} [USING {pick(USINGS).replace('X', column)}]"]
+                return [f"ALTER TABLE T ALTER {column} TYPE {pick(['int', 'bigint'])} USING {pick(USINGS).replace('X', column)}"]
             case "retype" if column:
                 self.open.remove(column)
                 return [f"ALTER TABLE T ALTER {column} TYPE {pick(RETYPES).replace('X', column)}"]
@@ -66,31 +66,26 @@ class Migration:
                 self.is_written, self.open = True, []
                 return [f"UPDATE T SET note = '{number}' WHERE origin % 2 = 0"]
             case "undo" if column:
-                return ["SAVEPOINT s", f"ALTER TABLE T ALTER {column} TYPE bigint [USING {column} + 1]", "ROLLBACK TO s"]
+                return ["SAVEPOINT s", f"ALTER TABLE T ALTER {column} TYPE bigint USING {column} + 1", "ROLLBACK TO s"]
         return []
 
     def run(self, source, copy):
         name, steps = self.name, ["BEGIN", *self.steps, "COMMIT"]
-        has_own = self.has_using and self.keeps_a_key
-        if has_own:
+        if self.keeps_a_key:
             copy(f"ALTER TABLE {name} ADD own int", f"UPDATE {name} SET own = origin")
         skipped = ["DELETE", "UPDATE"] + ["KEY", "pkey"] * (self.keeps_a_key and not self.is_written and self.pick([True, False]))
-        # A known issue: a plain copy can stop at a unique index that its source has added after some writes.
-        skipped += ["UNIQUE"] * (not self.has_using and self.is_written)
-        copy(spelled([it for it in steps if not any(word in it for word in skipped)], name, self.has_using))
+        copy(spelled([it for it in steps if not any(word in it for word in skipped)], name))
         source(spelled(steps, name))
-        # Rows are replaced if one key gives way to another, and either's values pass to other rows.
-        self.keeps_own = has_own and not any("KEY" in it for it in steps)
 
     def judge(self, source, copy):
         rows = f"SELECT (a, b, c, origin, note)::text FROM {self.name} ORDER BY 1"
-        story = f"{self.schema}; {spelled(self.steps, self.name, self.has_using)}"
+        story = f"{self.schema}; {spelled(self.steps, self.name)}"
         expect(sorted(source(rows)) == sorted(copy(rows)), f"the copy is wrong after: {story}")
-        if self.keeps_own:
+        if self.keeps_a_key:
             expect(not copy(f"SELECT 1 FROM {self.name} WHERE own IS DISTINCT FROM origin"), f"its own column is wrong after: {story}")
 
 
-@case("lost", control=False, seconds=30 * (LAST - FIRST + 2))
+@case("lost", seconds=30 * (LAST - FIRST + 2))
 def a_subscriber_follows_random_migrations_of_several_steps(db):
     migrations = [Migration(f"t{seed}_{n}") for seed in range(FIRST, LAST + 1) for n in range(TABLES_OF_A_SEED)]
     with subscribed(db, "; ".join(it.schema for it in migrations), "SELECT", copies=False) as (source, copy):

@@ -1,9 +1,9 @@
-"""A rewrite changes nothing in a copy that ran the same statement, and converts one that left out its USING."""
+"""A feed sends nothing for a table rewrite, as in PostgreSQL. A subscriber runs the same statement."""
 
 import contextlib
 import itertools
 
-from feeds import expect_alike, feed, open_feed, subscribed
+from feeds import expect_alike, subscribed
 from rig import case, expect
 
 COLUMNS = "id int NOT NULL, code int NOT NULL, amount int"
@@ -25,12 +25,8 @@ class Table:
         # Without a key, one row becomes what another was only if they are alike in all else.
         values = "n, 1, 1" if shape == "loose" else "n, n, n"
         self.rows = f"INSERT INTO {self.name} SELECT {values} FROM generate_series(1, 30) n WHERE n NOT IN (9, 22)"
-        self.plain = f"ALTER TABLE {self.name} " + ", ".join(f"ALTER {it} TYPE bigint" for it in columns)
         parts = (f"ALTER {it} TYPE bigint USING {USINGS[using].replace('X', it)}" for it in columns)
         self.same = f"ALTER TABLE {self.name} " + ", ".join(parts)
-        # Its unique values go round among the rows that a copy finds, so no order of updates frees each in time.
-        identity, other = {"coded": ("id", "code"), "named": ("code", "id")}.get(shape, (None, None))
-        self.has_cycle = (columns == [identity] and using in ("next", "twice", "swap")) or (columns == [other] and using == "swap")
 
 
 TABLES = [Table(*it) for it in itertools.product(SHAPES, [["id"], ["code"], ["amount"], ["id", "code"]], USINGS)]
@@ -65,112 +61,19 @@ def expect_untouched(source, copy, tables):
     expect(not changed, f"the feed has changed {changed}")
 
 
-def expect_converted(source, copy, tables, query="SELECT id, code, amount FROM {} ORDER BY 1, 2, 3"):
-    source(*(it.same for it in tables))
-    catch_up(source, copy)
-    wrong = [it.name for it in tables if source(query.format(it.name)) != copy(query.format(it.name))]
-    expect(not wrong, f"the copies of {wrong} are wrong")
-
-
 @case("lost", seconds=240)
 def a_copy_that_ran_the_same_rewrite_is_left_as_it_is(db):
     """That goes for the columns that only it has, too."""
-    tables = [it for it in TABLES if not it.has_cycle]
-    with subscribed_to(db, tables) as (source, copy):
-        expect_untouched(source, copy, tables)
-
-
-def leave_an_archive_alone(db, tables):
-    with subscribed_to(db, tables, ARCHIVE) as (source, copy):
-        copy(*(it.rows.replace("NOT IN", "IN") for it in tables))
-        expect_untouched(source, copy, tables)
+    with subscribed_to(db, TABLES) as (source, copy):
+        expect_untouched(source, copy, TABLES)
 
 
 @case("lost", seconds=240)
 def an_archive_that_ran_the_same_rewrite_is_left_as_it_is(db):
     """It has rows that the source has deleted, whose new keys are the old ones of others."""
-    leave_an_archive_alone(db, [it for it in TABLES if not it.name.startswith("loose_id")])
-
-
-@case("lost", control=False, seconds=240)
-def a_copy_that_left_out_the_using_is_converted(db):
-    """So is one whose unique values go round."""
-    with subscribed_to(db, TABLES) as (source, copy):
-        copy(*(it.plain for it in TABLES))
-        expect_converted(source, copy, TABLES)
-
-
-def follow_some_rows(db, first):
-    same, plain = ([Table(shape, ["id"], using) for using in USINGS] for shape in ["keyed", "whole"])
-    publication = "FOR TABLE marks, " + ", ".join(f"{it.name} WHERE (code % 3 = 1)" for it in same + plain)
-    with subscribed_to(db, same + plain, publication) as (source, copy):
-        source(first)
-        copy(*(it.same for it in same), *(it.plain for it in plain))
-        expect_converted(source, copy, same + plain, "SELECT id, code, amount FROM {} WHERE code % 3 = 1 ORDER BY 1")
-
-
-@case("wrong", control=False, seconds=240)
-def a_copy_of_some_rows_follows_a_rewrite(db):
-    """A row that is published takes the key of one that is not."""
-    follow_some_rows(db, "SELECT")
-
-
-@case("wrong", control=False, seconds=240)
-def a_copy_of_some_rows_follows_a_rewrite_beside_a_publication_of_all(db):
-    """For that one, each key must be updated in place."""
-    follow_some_rows(db, "CREATE PUBLICATION everything FOR ALL TABLES")
-
-
-@case("lost")
-def a_copy_is_told_nothing_of_columns_that_are_not_published(db):
-    """Their unique values go round."""
-    table = Table("coded", ["code"], "swap")
-    table.schema = table.schema.replace("code int NOT NULL", "code int")
-    with subscribed_to(db, [table], f"FOR TABLE marks, {table.name} (id, amount)") as (source, copy):
-        expect_untouched(source, copy, [table])
-
-
-def keep_the_count(db, publication):
-    schema = "CREATE TABLE same (n int); CREATE TABLE plain (n int)"
-    rows = "INSERT INTO same VALUES (0), (1), (1), (10), (10), (10); INSERT INTO plain TABLE same"
-    with subscribed(db, schema, rows, publication) as (source, copy):
-        copy("ALTER TABLE same ALTER n TYPE bigint USING n * 10", "ALTER TABLE plain ALTER n TYPE bigint")
-        source(*(f"ALTER TABLE {it} ALTER n TYPE bigint USING n * 10" for it in ["same", "plain"]))
-        expect_alike(source, copy, "SELECT array(TABLE same ORDER BY 1), array(TABLE plain ORDER BY 1)")
-
-
-@case("wrong", control=False)
-def equal_rows_keep_their_count_through_a_rewrite(db):
-    """Three rows were 10, and two others become 10."""
-    keep_the_count(db, "FOR ALL TABLES")
-
-
-@case("wrong", control=False)
-def equal_rows_are_converted_in_an_archive(db):
-    """That takes nothing but updates."""
-    keep_the_count(db, ARCHIVE)
-
-
-@case("hang")
-def a_copy_that_numbered_its_rows_itself_takes_the_sources_unique_numbers(db):
-    """Each server numbers the rows in the order in which it stores them."""
-    with subscribed(db, "CREATE TABLE users (id int PRIMARY KEY)", "INSERT INTO users SELECT generate_series(30, 1, -1)") as (source, copy):
-        copy("ALTER TABLE users ADD own int", "UPDATE users SET own = id", "UPDATE users SET id = id WHERE id % 2 = 0")
-        for side in copy, source:
-            side("ALTER TABLE users ADD number bigserial UNIQUE")
-        expect_alike(source, copy, "SELECT count(DISTINCT number) FROM users")
-        kept = copy("SELECT count(*) FROM users WHERE own = id")
-        expect(kept == [(30,)], f"{kept} rows have kept their own values")
-
-
-@case("wrong", control=False)
-def an_archive_gets_the_sources_new_keys(db):
-    """One copy has numbered its rows in another order, and the other not at all."""
-    schema = "CREATE TABLE same (n int); CREATE TABLE plain (n int)"
-    with subscribed(db, schema, "INSERT INTO same SELECT generate_series(1, 30); INSERT INTO plain TABLE same", ARCHIVE) as (source, copy):
-        copy("UPDATE same SET n = 31 - n", "ALTER TABLE same ADD id bigserial PRIMARY KEY", "ALTER TABLE plain ADD id bigint")
-        source(*(f"ALTER TABLE {it} ADD id bigserial PRIMARY KEY" for it in ["same", "plain"]))
-        expect_alike(source, copy, "(TABLE same ORDER BY n) UNION ALL (TABLE plain ORDER BY n)")
+    with subscribed_to(db, TABLES, ARCHIVE) as (source, copy):
+        copy(*(it.rows.replace("NOT IN", "IN") for it in TABLES))
+        expect_untouched(source, copy, TABLES)
 
 
 SEQUELS = [
@@ -183,74 +86,18 @@ SEQUELS = [
 ]
 
 
-def migrate_further(db, using_on_copy):
+@case("hang")
+def a_copy_may_have_run_all_of_a_rewrites_transaction(db):
+    """That goes on to rename, drop or add something."""
     tables = {f"t{n}": it for n, it in enumerate(itertools.product(["PRIMARY KEY", ""], SEQUELS))}
     schema = "; ".join(f"CREATE TABLE {name} (id int {key}, note text, amount int)" for name, (key, _) in tables.items())
     with subscribed(db, schema, "SELECT", copies=False) as (source, copy):
         source(*(f"INSERT INTO {name} VALUES (1, 'a', 5), (2, 'b', 7)" for name in tables))
         catch_up(source, copy)
-        for side, using in (copy, using_on_copy), (source, "USING amount * 100"):
-            side(*(f"ALTER TABLE {name} ALTER amount TYPE bigint {using}; {sequel.format(name)}" for name, (_, sequel) in tables.items()))
+        for side in copy, source:
+            for name, (_, sequel) in tables.items():
+                side(f"ALTER TABLE {name} ALTER amount TYPE bigint USING amount * 100; {sequel.format(name)}")
         expect_alike(source, copy, "SELECT " + ", ".join(f"array(SELECT it::text FROM {name} AS it ORDER BY 1)" for name in tables))
-
-
-@case("hang")
-def a_copy_may_have_run_all_of_a_rewrites_transaction(db):
-    """That goes on to rename, drop or add something."""
-    migrate_further(db, "USING amount * 100")
-
-
-@case("hang", control=False)
-def a_copy_is_converted_though_it_has_run_the_rest_of_a_rewrites_transaction(db):
-    """It has left out only the USING."""
-    migrate_further(db, "")
-
-
-@case("wrong", control=False)
-def a_rewrite_warns_of_a_publication_that_cannot_carry_it(db):
-    """An archive is sent new amounts, but no new keys."""
-    run, warnings = db.session(), []
-    run.connection.add_notice_handler(lambda it: warnings.append(it.message_primary))
-    run("CREATE TABLE fees (id int PRIMARY KEY, amount int)", "INSERT INTO fees VALUES (1, 1)")
-    run(f"CREATE PUBLICATION archive {ARCHIVE}", "CREATE PUBLICATION mirror FOR ALL TABLES")
-    run("ALTER TABLE fees ALTER amount TYPE bigint USING amount + 1", "ALTER TABLE fees ALTER id TYPE bigint USING id + 1")
-    expect(warnings == ['publication "archive" cannot carry the new values of table "fees"'], f"the warnings are {warnings}")
-
-
-@case("lost")
-def a_copy_keeps_its_own_columns_though_unique_values_go_round(db):
-    """One row of each cycle waits at a spare value."""
-    tables = [it for it in TABLES if it.has_cycle]
-    with subscribed_to(db, tables) as (source, copy):
-        expect_untouched(source, copy, tables)
-
-
-SPARES = {
-    "nullable": ("int", "n"),
-    "short": ("smallint NOT NULL CHECK (code > 0)", "n"),
-    "exact": ("numeric(8, 2) NOT NULL", "n"),
-    "address": ("varchar(40) NOT NULL CHECK (code LIKE '%@%')", "n || '@example.com'"),
-    "token": ("uuid NOT NULL", "md5(n::text)::uuid"),
-    "day": ("date NOT NULL", "date '2020-01-01' + n"),
-    "full": ("int NOT NULL CHECK (code BETWEEN 1 AND 6)", "n"),
-}
-
-
-@case("lost", control=False)
-def spare_values_fit_their_columns(db):
-    """Each table's unique values are reversed. The last has no spare value, so some of its rows are deleted and inserted."""
-    tables = {f"{side}_{kind}": it for side in ["same", "plain"] for kind, it in SPARES.items()}
-    schema = "; ".join(f"CREATE TABLE {name} (n int PRIMARY KEY, code {column} UNIQUE)" for name, (column, _) in tables.items())
-    with subscribed(db, schema, "SELECT", copies=False) as (source, copy):
-        source(*(f"INSERT INTO {name} SELECT 7 - n, {value} FROM generate_series(1, 6) n" for name, (_, value) in tables.items()))
-        catch_up(source, copy)
-        for name, (column, value) in tables.items():
-            plain = f"ALTER TABLE {name} ALTER code TYPE {column.split(' NOT')[0]}"
-            copy(f"ALTER TABLE {name} ADD own int", f"UPDATE {name} SET own = n", plain + f" USING {value}" * name.startswith("same"))
-            source(f"{plain} USING {value}")
-        expect_alike(source, copy, "SELECT " + ", ".join(f"array(SELECT code FROM {name} ORDER BY n)" for name in tables))
-        wiped = [name for name in tables if copy(f"SELECT n FROM {name} WHERE own IS DISTINCT FROM n") and "full" not in name]
-        expect(not wiped, f"{wiped} have lost their own values")
 
 
 @case("lost", seconds=240)
@@ -262,48 +109,9 @@ def a_copy_of_some_rows_that_ran_the_same_rewrite_is_left_as_it_is(db):
         expect_untouched(source, copy, tables)
 
 
-@case("lost", control=False, seconds=300)
-def rows_that_are_too_many_to_order_keep_their_own_columns(db):
-    """Each takes the next one's unique value, and their updates take 140 MB."""
-    with subscribed(db, "CREATE TABLE t (id int PRIMARY KEY, code int NOT NULL UNIQUE, padding text)", "SELECT") as (source, copy):
-        source("INSERT INTO t SELECT n, n, repeat('x', 100000) FROM generate_series(1, 700) n")
-        catch_up(source, copy)
-        copy("ALTER TABLE t ALTER code TYPE bigint, ADD own int", "UPDATE t SET own = id")
-        source("ALTER TABLE t ALTER code TYPE bigint USING code + 1")
-        catch_up(source, copy)
-        right = copy("SELECT count(*) FROM t WHERE own = id AND code = id + 1")
-        expect(right == [(700,)], f"{right} rows are right")
-
-
-EQUAL_ROWS = "(0), (1), (1), (10), (10), (10)"
-TENFOLD = "ALTER n TYPE bigint USING n * 10"
-
-
-@case("wrong")
-def equal_rows_with_columns_of_their_own_are_not_doubled(db):
-    """No delete could find them."""
-    with subscribed(db, "CREATE TABLE t (n int)", f"INSERT INTO t VALUES {EQUAL_ROWS}") as (source, copy):
-        copy(f"ALTER TABLE t {TENFOLD}, ADD own int DEFAULT 7")
-        source(f"ALTER TABLE t {TENFOLD}")
-        expect_alike(source, copy, "SELECT n FROM t ORDER BY n")
-
-
-@case("lost", control=False)
-def a_feed_without_deletes_has_the_new_values_of_a_keyless_log_with_json(db):
-    """A subscriber that ran the same must pass over them. Where it would compare json, the old row has none."""
-    schema = "CREATE TABLE late (n int, body json); CREATE TABLE early (body json, n int)"
-    with subscribed(db, schema, "INSERT INTO late VALUES (1, '{}'); INSERT INTO early VALUES ('[]', 2)", ARCHIVE) as (source, copy):
-        open_feed(source)
-        for side in copy, source:
-            side(f"ALTER TABLE late {TENFOLD}", f"ALTER TABLE early {TENFOLD}")
-        edits = feed(source)
-        expect(edits == [("U", ("1", "{}"), ("10", "{}")), ("U", (None, "2"), ("[]", "20"))], f"the feed has {edits}")
-        expect_alike(source, copy, "SELECT late::text, early::text FROM late, early")
-
-
 @case("lost")
 def a_copy_of_a_keyless_log_with_json_keeps_the_rows_that_it_has_from_elsewhere(db):
-    """Open: only a TRUNCATE can rid a copy that left out the USING of its old rows."""
+    """PostgreSQL could neither update nor delete such a row."""
     with subscribed(db, "CREATE TABLE events (amount int, body json)", "INSERT INTO events VALUES (1, '{}')") as (source, copy):
         copy("INSERT INTO events VALUES (7, '[]')")
         for side in copy, source:
@@ -315,7 +123,7 @@ def a_copy_of_a_keyless_log_with_json_keeps_the_rows_that_it_has_from_elsewhere(
 
 @case("wrong")
 def a_copy_may_run_the_same_rewrite_after_its_source(db):
-    """Open: by then it has been sent the new values, which a copy that never runs the USING needs."""
+    """It converts each value once."""
     change = "ALTER TABLE fees ALTER amount TYPE bigint USING amount * 100"
     with subscribed(db, "CREATE TABLE fees (id int PRIMARY KEY, amount int)", "INSERT INTO fees VALUES (1, 1)") as (source, copy):
         source(change)
@@ -324,16 +132,60 @@ def a_copy_may_run_the_same_rewrite_after_its_source(db):
         expect(amounts == [(100,)], f"the copy has {amounts}")
 
 
-@case("wrong")
-def a_keyless_archive_keeps_a_row_that_has_become_what_another_was(db):
-    """Open: the update that converts the other row in a copy that left out the USING finds this one."""
-    leave_an_archive_alone(db, [Table("loose", ["id"], "next")])
-
-
 @case("hang")
 def a_copy_may_run_two_migrations_before_its_source_runs_the_first(db):
-    """Open: the first one's updates name a column that the second renames."""
+    """The second renames the column that the first rewrites."""
     with subscribed(db, "CREATE TABLE fees (id int PRIMARY KEY, amount int)", "INSERT INTO fees VALUES (1, 1)") as (source, copy):
         for side in copy, source:
             side("ALTER TABLE fees ALTER amount TYPE bigint USING amount * 100", "ALTER TABLE fees RENAME amount TO cents")
         expect_alike(source, copy, "TABLE fees")
+
+
+@case("wrong")
+def an_update_after_a_rewrite_sends_the_new_values(db):
+    """That is the manual's step for a subscriber that cannot run the USING."""
+    with subscribed(db, "CREATE TABLE fees (id int PRIMARY KEY, amount int)", "INSERT INTO fees VALUES (1, 5)") as (source, copy):
+        copy("ALTER TABLE fees ALTER amount TYPE bigint")
+        source("ALTER TABLE fees ALTER amount TYPE bigint USING amount * 100; UPDATE fees SET amount = amount")
+        expect_alike(source, copy, "TABLE fees")
+
+
+@case("wrong")
+def a_subscriber_never_numbers_its_rows_otherwise_than_its_source(db):
+    """Two PostgreSQLs number them alike. Ledgerline cannot, so it refuses, and the manual's steps give the same key."""
+    schema = "CREATE TABLE t (n int); ALTER TABLE t REPLICA IDENTITY FULL"
+    with subscribed(db, schema, "INSERT INTO t SELECT generate_series(1, 40)") as (source, copy):
+        add = "ALTER TABLE t ADD id bigserial PRIMARY KEY"
+        if state := source.error(add):
+            expect(state == "0A000", f"the source got {state}")
+            for side in copy, source:
+                side("ALTER TABLE t ADD id bigint")
+            source("CREATE SEQUENCE t_id_seq OWNED BY t.id", "ALTER TABLE t ALTER id SET DEFAULT nextval('t_id_seq')")
+            source("UPDATE t SET id = DEFAULT WHERE id IS NULL")
+            catch_up(source, copy)
+            for side in source, copy:
+                side("ALTER TABLE t ADD PRIMARY KEY (id)")
+        else:
+            copy(add)
+        source("ALTER TABLE t REPLICA IDENTITY DEFAULT", "UPDATE t SET n = -n WHERE n % 2 = 0")
+        expect_alike(source, copy, "TABLE t ORDER BY n")
+
+
+@case("wrong", control=False)
+def a_rewrite_warns_only_if_it_changes_published_values(db):
+    run, warnings = db.session(), []
+    run.connection.add_notice_handler(lambda it: warnings.append(it.message_primary))
+    run("CREATE TABLE fees (id int, amount int)", "INSERT INTO fees VALUES (1, 1)", "CREATE TABLE private AS TABLE fees")
+    run("CREATE TABLE empty (LIKE fees)", "CREATE PUBLICATION books FOR TABLE fees, empty", "ALTER TABLE fees ADD PRIMARY KEY (id)")
+    run(*(f"ALTER TABLE {name} ALTER amount TYPE bigint USING amount + 1" for name in ["private", "empty", "fees"]))
+    expect(warnings == ['the rewritten rows of published table "fees" are not sent to its subscribers'], f"the warnings are {warnings}")
+
+
+@case("wrong", control=False)
+def rows_are_not_numbered_under_a_publication_that_was_made_meanwhile(db):
+    admin, migrator = db.session(), db.session()
+    admin("CREATE TABLE t AS SELECT generate_series(1, 5) AS n")
+    migrator("BEGIN", "ALTER TABLE t ADD id bigserial PRIMARY KEY")
+    admin("CREATE PUBLICATION books FOR ALL TABLES")
+    state = migrator.error("COMMIT")
+    expect(state == "40001", f"the commit got {state}")

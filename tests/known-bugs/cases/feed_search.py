@@ -1,7 +1,7 @@
 """Random writes and migrations, followed by a real PostgreSQL subscriber. FEED_SEEDS=100-500 runs other seeds than the gate's.
 
 An even seed has a *twin*: a PostgreSQL that runs the same, with a subscriber of its own. The two copies must end equal, and
-`test_decoding` must say the same of each transaction. An odd seed also does what PostgreSQL refuses or keeps quiet about, and its
+`test_decoding` must say the same of each transaction. An odd seed also does what PostgreSQL refuses, and its
 copy must end equal to its source.
 """
 
@@ -162,7 +162,7 @@ class Trial:
                     next(self.numbers)
                 else:
                     change = f"{retype} USING nullif(amount, 3) * 2 % 1000"
-                return [change], [change if self.has_twin else pick([change, retype])], False
+                return [change], [change], False
             case "add":
                 self.extras.append((table, name))
                 change = pick([f"ALTER TABLE {table}", f"{retype},"]) + f" ADD {name} text DEFAULT 'new'"
@@ -223,8 +223,6 @@ class Trial:
         self.history += statements
         for pair in self.pairs:
             pair.source(*statements)
-            if pair.is_decoded and any("USING nullif" in statement for statement in statements):
-                pair.lines()  # Only Ledgerline tells of the new values.
 
     def judge(self):
         for pair in self.pairs:

@@ -173,17 +173,6 @@ def a_feed_sends_a_value_that_became_null_beside_a_change_of_type(db):
         expect_alike(source, copy, "SELECT * FROM limits ORDER BY id")
 
 
-@case("lost", control=False)
-def a_feed_sends_a_value_that_using_turns_into_null(db):
-    """PostgreSQL sends nothing for a rewrite, but change-feeds.md promises the rows whose values change."""
-    with subscribed(
-        db, "CREATE TABLE limits (id int PRIMARY KEY, amount numeric(10,2))", "INSERT INTO limits VALUES (1, 500), (2, -1)"
-    ) as (source, copy):
-        copy("ALTER TABLE limits ALTER amount TYPE bigint")
-        source("ALTER TABLE limits ALTER amount TYPE bigint USING nullif(amount, -1) * 100")
-        expect_alike(source, copy, "SELECT * FROM limits ORDER BY id")
-
-
 @case("lost")
 def an_update_beside_a_rewrite_finds_its_row_in_a_copy_with_no_key(db):
     """Under REPLICA IDENTITY FULL, the old row of an update is the one that the rewrite left."""
@@ -193,22 +182,6 @@ def an_update_beside_a_rewrite_finds_its_row_in_a_copy_with_no_key(db):
         copy(change)
         source("BEGIN", change, "UPDATE entries SET amount = amount * 100", "COMMIT")
         expect_alike(source, copy, "SELECT * FROM entries ORDER BY account")
-
-
-@case("wrong", control=False)
-def the_update_that_a_rewrite_sends_names_the_row_that_the_copy_has(db):
-    """Amounts go from units to cents. No old row has a null in place of its amount."""
-    run = db.session()
-    run(
-        "CREATE TABLE fees (id int, amount numeric(10, 2) NOT NULL)",
-        "ALTER TABLE fees REPLICA IDENTITY FULL",
-        "INSERT INTO fees VALUES (1, 12)",
-    )
-    run("CREATE PUBLICATION books FOR TABLE fees")
-    open_feed(run)
-    run.error("ALTER TABLE fees ALTER amount TYPE bigint USING amount * 100")
-    edits = feed(run)
-    expect(all(old is None or None not in old for _, old, _ in edits), f"the row (1, 12.00) was sent as {edits}")
 
 
 @case("lost")
@@ -258,8 +231,7 @@ def a_publication_of_inserts_does_not_repeat_its_rows_when_a_key_is_added(db):
     with subscribed(
         db, "CREATE TABLE entries (amount int)", "INSERT INTO entries VALUES (10), (20)", "FOR ALL TABLES WITH (publish = 'insert')"
     ) as (source, copy):
-        copy("ALTER TABLE entries ADD id bigint")
-        source("ALTER TABLE entries ADD id bigserial PRIMARY KEY")
+        source("ALTER TABLE entries ADD PRIMARY KEY (amount)")
         expect_alike(source, copy, "SELECT count(*), sum(amount) FROM entries")
 
 
@@ -352,7 +324,7 @@ def a_copy_that_runs_the_same_rewrites_stays_equal(db):
     with subscribed(db, schema, rows) as (source, copy):
         for side in copy, source:
             side("ALTER TABLE keyed ALTER id TYPE bigint USING id * 10", "ALTER TABLE loose ALTER n TYPE bigint USING n * 10")
-            side("ALTER TABLE bare ADD id bigserial PRIMARY KEY")
+            side("ALTER TABLE bare ADD PRIMARY KEY (n)")
         expect_alike(
             source,
             copy,
@@ -416,17 +388,6 @@ def a_transfer_commits_and_is_whole_though_its_table_was_first_published_meanwhi
     payer(CREDIT, "COMMIT")
     rows = sorted(new for _, _, new in feed(admin))
     expect(rows == [("1", "90"), ("2", "110")], f"the feed has {rows}")
-
-
-@case("lost", control=False)
-def a_rewrite_is_whole_for_a_publication_that_was_made_meanwhile(db):
-    """It has logged only the rows that an earlier one's filter lets through."""
-    admin, migrator = db.session(), db.session()
-    admin(ACCOUNTS, "CREATE PUBLICATION first FOR TABLE accounts WHERE (id = 1)")
-    open_feed(admin)
-    migrator("BEGIN", "ALTER TABLE accounts ALTER balance TYPE int USING balance * 100")
-    admin("CREATE PUBLICATION books FOR ALL TABLES")
-    expect_sent_or_refused(admin, migrator)
 
 
 def transfer_across_a_new_slot(db, first_statement):
@@ -504,57 +465,6 @@ def an_addition_after_publishing_again_is_sent_with_the_true_balance(db):
 def an_addition_after_publishing_finds_a_row_that_its_transaction_inserted(db):
     """The row has no version from before the commit."""
     add_after_publishing(db, "INSERT INTO accounts VALUES (3, 500)", 3)
-
-
-def migrate_a_log(db, kind, change, *, on_copy=None, publication="FOR ALL TABLES"):
-    schema, rows = f"CREATE TABLE events (amount int, body {kind})", "INSERT INTO events VALUES (1, '{}'), (100, '[]')"
-    with subscribed(db, schema, rows, publication) as (source, copy):
-        copy(f"ALTER TABLE events {on_copy or change}")
-        source(f"ALTER TABLE events {change}")
-        expect_alike(source, copy, "SELECT events::text FROM events ORDER BY amount")
-
-
-@case("hang")
-def a_subscriber_outlasts_the_same_rewrite_of_a_keyless_log_with_json(db):
-    """It cannot find a row to delete, since json has no equality."""
-    migrate_a_log(db, "json", "ALTER amount TYPE bigint USING amount * 100")
-
-
-@case("hang", control=False)
-def a_subscriber_gets_the_rewritten_rows_of_a_keyless_log_with_json(db):
-    """It has left out the USING."""
-    migrate_a_log(db, "json", "ALTER amount TYPE bigint USING amount * 100", on_copy="ALTER amount TYPE bigint")
-
-
-@case("hang")
-def a_subscriber_that_takes_no_truncations_outlasts_a_rewrite_of_a_keyless_log_with_json(db):
-    """It can be neither emptied nor searched, so it is sent nothing."""
-    publication = "FOR ALL TABLES WITH (publish = 'insert, update, delete')"
-    migrate_a_log(db, "json", "ALTER amount TYPE bigint USING amount * 100", publication=publication)
-
-
-@case("hang", control=False)
-def a_subscriber_outlasts_a_volatile_default_in_a_keyless_log_with_json(db):
-    """It could not find a row to update."""
-    migrate_a_log(db, "json", "ADD token uuid DEFAULT gen_random_uuid()", on_copy="ADD token uuid")
-
-
-@case("hang")
-def an_archive_without_deletes_outlasts_a_new_serial_key(db):
-    """Its rows cannot be replaced, so they are updated."""
-    migrate_a_log(db, "text", "ADD id bigserial PRIMARY KEY", publication="FOR ALL TABLES WITH (publish = 'insert, update')")
-
-
-@case("lost")
-def a_rewrite_of_a_unique_column_keeps_the_copys_own_columns(db):
-    """A delete and an insert would leave them null."""
-    schema = "CREATE TABLE users (id int PRIMARY KEY, email varchar(50) UNIQUE)"
-    change = "ALTER TABLE users ALTER email TYPE text USING lower(email)"
-    with subscribed(db, schema, "INSERT INTO users VALUES (1, 'Ann')") as (source, copy):
-        copy("ALTER TABLE users ADD score int", "UPDATE users SET score = 7", change)
-        source(change)
-        expect_alike(source, copy, "SELECT id, email FROM users")
-        expect(copy("SELECT score FROM users") == [(7,)], f"the copy has {copy('TABLE users')}")
 
 
 @case("wrong")

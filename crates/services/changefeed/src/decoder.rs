@@ -5,21 +5,23 @@
 
 use std::convert::Infallible;
 use std::mem;
+use std::rc::Rc;
 
 use base::{HashMap, Key, TableId, Timestamp};
-use catalog::Oid;
+use catalog::{Catalog, Oid, Table};
 use coordinator::TxnError;
 
 use crate::log::Log;
 use crate::net::{NetChanges, Relations};
 use crate::output::Output;
 use crate::published::{Published, Subscription};
-use crate::redefinition::Redefinition;
 use crate::replay::Replay;
 use crate::source::Source;
 
 /// A transaction whose changes take more than this part of a frame, 4 MiB, is read again to be given.
 const KEPT_SHARE_OF_A_FRAME: usize = 16;
+const UNLOGGED_DEFINITIONS: &str =
+    "it was altered, truncated or dropped before the cluster kept change logs";
 
 pub struct Decoder<'a> {
     subscription: Subscription<'a>,
@@ -38,7 +40,6 @@ pub struct Decoder<'a> {
 struct Survey {
     log: Log,
     net: NetChanges,
-    redefinition: Option<Box<Redefinition>>,
 }
 
 impl<'a> Decoder<'a> {
@@ -92,7 +93,6 @@ impl<'a> Decoder<'a> {
             Log::keeping(self.kept_bytes),
             NetChanges::keeping(self.kept_bytes),
         );
-        let mut redefinition = None;
         while let Some(change) = self.source.next_internal_of(commit).await? {
             match change.key.table() {
                 TableId::DEFINITIONS => log.has_definitions = true,
@@ -108,10 +108,10 @@ impl<'a> Decoder<'a> {
         if has_definitions && !self.unserved.is_empty() {
             Box::pin(self.check_none_emptied(commit)).await?;
         }
-        let mut unserved = None;
+        let (mut unserved, mut retired) = (None, Relations::default());
         if has_definitions && !log.is_complete {
             let (before, mut all) = (self.published.catalog.clone(), self.unserved.clone());
-            redefinition = Some(Box::new(Box::pin(self.redefine(commit)).await?));
+            retired = Box::pin(self.adopt_unlogged_definitions(commit)).await?;
             // The rows that a rewrite has copied are no changes.
             all.extend((self.unserved.iter()).filter(|it| before.table(*it.1).is_none()));
             unserved = Some(all);
@@ -128,41 +128,26 @@ impl<'a> Decoder<'a> {
                     .check_served(&self.published, table, commit, has_definitions)
                     .await?;
             }
-            if !redefinition
-                .as_mut()
-                .map_or(Ok(false), |it| it.survey(&change))?
-                && let Some(relation) = self.relations.get(&change.key.table())
+            if let Some(relation) = retired.get(&change.key.table()) {
+                return Err(relation.unsendable(commit, UNLOGGED_DEFINITIONS).into());
+            }
+            if let Some(relation) = self.relations.get(&change.key.table())
                 && !log.covers(relation.stored.oid)
             {
                 net.survey(relation, &change)?;
             }
         }
-        Ok(Survey {
-            log,
-            net,
-            redefinition,
-        })
+        Ok(Survey { log, net })
     }
 
     async fn give(&mut self, commit: Timestamp, survey: Survey) -> Result<(), TxnError> {
-        let Survey {
-            log,
-            net,
-            mut redefinition,
-        } = survey;
-        let (history, output) = (&*self.subscription.history, &mut self.output);
-        let (mut edits, is_complete) = (net.edits, log.is_complete);
-        if let Some(redefinition) = &mut redefinition {
-            edits += Box::pin(redefinition.end_survey(history)).await?;
-        }
+        let Survey { log, net } = survey;
+        let (output, is_complete) = (&mut self.output, log.is_complete);
         output.begin(
             commit,
             crate::lsn::xid(commit, log.number),
-            log.records + 2 * edits + 1,
+            log.records + 2 * net.edits + 1,
         );
-        if let Some(redefinition) = redefinition {
-            Box::pin(redefinition.give(&self.source, history, output)).await?;
-        }
         net.give(commit, &self.source, output).await?;
         let replay = Replay::new(
             (commit, log),
@@ -178,17 +163,34 @@ impl<'a> Decoder<'a> {
         Ok(())
     }
 
-    async fn redefine(&mut self, commit: Timestamp) -> Result<Redefinition, TxnError> {
-        let (catalog, relations) = (
+    /// Takes up the definitions of a commit whose log lacks them, and returns the published tables that
+    /// it has dropped or detached. Fails if it has given one new storage.
+    ///
+    /// Only a commit from before cluster version 7 can have done that, or have written such a table.
+    /// Its versions do not say which rows were written and which were only copied.
+    async fn adopt_unlogged_definitions(
+        &mut self,
+        commit: Timestamp,
+    ) -> Result<Relations, TxnError> {
+        let (before, mut retired) = (
             self.published.catalog.clone(),
             mem::take(&mut self.relations),
         );
         self.adopt_catalog(commit, Timestamp(commit.0 - 1)).await?;
-        let versions = [
-            (&catalog, &relations),
-            (&self.published.catalog, &self.relations),
-        ];
-        Redefinition::between(versions, commit, &self.subscription, self.kept_bytes).await
+        let after = &self.published.catalog;
+        for table in after.tables() {
+            let Some(old) = before.table(table.oid) else {
+                continue;
+            };
+            match self.relations.get(&table.id) {
+                Some(relation) if old.id != table.id && retired.contains_key(&old.id) => {
+                    return Err(relation.unsendable(commit, UNLOGGED_DEFINITIONS).into());
+                }
+                None if lineage(&before, old) != lineage(after, table) => {}
+                _ => drop(retired.remove(&old.id)),
+            }
+        }
+        Ok(retired)
     }
 
     /// Takes up the catalog that `commit` leaves, for the changes after `passed`.
@@ -231,4 +233,8 @@ impl<'a> Decoder<'a> {
         let skipped = Vec::from_iter(all.filter(|it| !self.reads(it)));
         self.source = Source::after(self.subscription.lease, moment, &skipped);
     }
+}
+
+fn lineage(catalog: &Catalog, table: &Rc<Table>) -> Vec<Oid> {
+    catalog.lineage(table).map(|it| it.oid).collect()
 }

@@ -4,20 +4,17 @@ use std::convert::Infallible;
 use std::rc::Rc;
 
 use base::{Generation, LocalFuture};
-use catalog::{Catalog, Table};
-use coordinator::{Reader, Transaction, TxnError};
+use catalog::Catalog;
+use coordinator::{Transaction, TxnError};
 use futures_lite::future::or;
-use futures_util::stream::LocalBoxStream;
 use tokio::sync::mpsc;
 use types::time::Style;
-use types::{Lsn, SqlError, Value};
+use types::{Lsn, SqlError};
 
 use crate::decoder::Decoder;
 use crate::output::Output;
 use crate::published::Subscription;
 use crate::{Chunk, Lease, Options};
-
-pub type RowPages = LocalBoxStream<'static, Result<Vec<Vec<Value>>, SqlError>>;
 
 /// What a feed needs of the SQL engine.
 pub trait History {
@@ -26,9 +23,6 @@ pub trait History {
         &'a self,
         txn: &'a Transaction,
     ) -> LocalFuture<'a, Result<Rc<Catalog>, SqlError>>;
-
-    /// All of a table, with a value for each of its columns.
-    fn rows(&self, reader: &Reader, table: &Table) -> RowPages;
 }
 
 pub struct Feed<'a> {
@@ -49,7 +43,7 @@ impl<'a> Feed<'a> {
         history: Rc<dyn History>,
     ) -> Result<Self, TxnError> {
         if options.plugin == crate::Plugin::TestDecoding {
-            // It may have been made just as the cluster began to keep change logs.
+            // The slot may be older than change logs.
             lease
                 .slots()
                 .settle_logging(lease.slots().client.database)

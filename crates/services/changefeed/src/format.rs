@@ -1,14 +1,17 @@
 //! The records of a transaction's change log. Each is stored as its length, and then postcard.
 //!
 //! Variants and fields go by position, so add variants at the end and reorder nothing.
+//!
+//! Release 0.4.1 also logged table rewrites, in the variants whose names begin with `Old`. Nothing
+//! writes those now, and their fields are left unread.
 
 use std::sync::Arc;
 
-use base::{Key, TableId, codec};
+use base::{Key, codec};
 use bytes::{Buf, Bytes, BytesMut};
 use catalog::{Catalog, Object, Oid};
 use serde::{Deserialize, Serialize};
-use types::{Expr, Mutation, SqlError, Value};
+use types::{Mutation, SqlError, Value};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 
@@ -43,60 +46,16 @@ pub enum Record {
         tables: Vec<Oid>,
         options: TruncateOptions,
     },
-    /// No updates can tell of a rewrite, so the records that follow replace all of its rows.
-    /// It has `changed` these columns, of which those that are `drawn` are new, with volatile defaults.
-    Replacement {
-        table: Oid,
-        changed: Vec<usize>,
-        drawn: Vec<usize>,
-        /// If so, each [`Part::Unconverted`] has its new row too, for the consumers that take only updates.
-        updates: Option<OldRows>,
-    },
+    OldReplacement,
     /// The transaction has changed definitions, and its log has all that any feed should give.
     Complete,
-    /// The records that follow tell of some rewrites, in place of all earlier ones of the same `series`.
-    Rewrites {
-        table: Oid,
-        series: TableId,
-        /// Whether a copy may still find its rows by a key that the table had before the transaction.
-        has_new_key: bool,
-    },
-    Retyping(Retyping),
+    OldRewrites,
+    OldRetyping,
     /// The transaction has written this table and not logged that, while a publication may have been absent.
     Unlogged {
         table: Oid,
     },
-    Early(Early),
-}
-
-/// Says that the account of `series` repeats that of `original`, in an order that suits a new unique index.
-/// It is given ahead of the last writes to its table, or not at all.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub struct Early {
-    pub series: TableId,
-    pub original: TableId,
-    /// Whether it must precede the original too, since that precedes the writes.
-    pub precedes_original: bool,
-    /// It can precede only the updates that leave these columns alone, or fill their nulls.
-    pub ordered_by: Vec<usize>,
-}
-
-/// How a rewrite converts the rows of its table's earlier rewrites.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Retyping {
-    pub table: Oid,
-    /// For each old column, its value in the rows that were stored before it was added.
-    pub missing: Vec<Value>,
-    /// For each new column, the expressions to try in turn on an old row. None needs a session.
-    pub values: Vec<Vec<Expr>>,
-}
-
-/// How much of its old row an update has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum OldRows {
-    Whole,
-    /// It has nulls for the values that PostgreSQL cannot compare.
-    Searchable,
+    OldEarlyRewrite,
 }
 
 /// What a [`Record::Row`] stands for.
@@ -108,22 +67,14 @@ pub enum Part {
     Departure,
     /// The same update, when it takes its new ones.
     Arrival,
-    /// A rewrite's update.
-    Conversion,
-    /// A [replacement's](Record::Replacement) delete of a row as it was.
-    Unconverted,
-    /// Its delete or its insert of a row as it is.
-    Replacement,
-    /// A rewrite's update, whose old row may not be what a copy has.
-    Restatement,
-    /// A change by which a rewrite gives rows other keys, or exchanges their unique values.
-    Rekeying,
-    /// Comes before such an update, if a row filter may make an insert of that. It then stands for a
-    /// delete of the new row, which a converted copy has already.
-    Entry,
-    /// Comes just before an update to or from spare values, and has that end of it. If the table's
-    /// last rules refuse those, the row is deleted and inserted instead.
-    Spare,
+    // Each of the rest is a row of a table rewrite that release 0.4.1 logged. A feed ends at one.
+    OldConversion,
+    OldUnconverted,
+    OldReplacement,
+    OldRestatement,
+    OldRekeying,
+    OldEntry,
+    OldSpare,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,16 +101,16 @@ impl Record {
             }
             Self::Definition { .. }
             | Self::Truncation { .. }
-            | Self::Replacement { .. }
             | Self::Complete
-            | Self::Rewrites { .. }
             | Self::Unlogged { .. }
-            | Self::Early(_)
-            | Self::Retyping(_) => None,
+            | Self::OldReplacement
+            | Self::OldRewrites
+            | Self::OldRetyping
+            | Self::OldEarlyRewrite => None,
         }
     }
 
-    /// Those that it says a write or a truncation has changed. A rewrite does not count.
+    /// The tables that it says a write or a truncation has changed.
     pub fn changed_tables(&self) -> &[Oid] {
         match self {
             Self::Row {
@@ -258,7 +209,7 @@ mod tests {
                     table,
                     old: None,
                     new: Some("r".into()),
-                    part: Part::Replacement,
+                    part: Part::OldReplacement,
                 },
                 b"\0\x07\0\x01\x01r\x05",
             ),
@@ -288,44 +239,18 @@ mod tests {
     }
 
     #[test]
-    fn records_of_rewrites_keep_their_bytes() {
-        let table = Oid(7);
-        let pinned: [(Record, &[u8]); 4] = [
-            (
-                Record::Early(Early {
-                    series: TableId(8),
-                    original: TableId(9),
-                    precedes_original: true,
-                    ordered_by: vec![2],
-                }),
-                b"\x0a\x08\x09\x01\x01\x02",
-            ),
-            (
-                Record::Replacement {
-                    table,
-                    changed: vec![2],
-                    drawn: Vec::new(),
-                    updates: Some(OldRows::Searchable),
-                },
-                b"\x05\x07\x01\x02\0\x01\x01",
-            ),
-            (
-                Record::Rewrites {
-                    table,
-                    series: TableId(9),
-                    has_new_key: true,
-                },
-                b"\x07\x07\x09\x01",
-            ),
-            (
-                Record::Retyping(Retyping {
-                    table,
-                    missing: vec![Value::Null],
-                    values: vec![Vec::new()],
-                }),
-                b"\x08\x07\x01\0\x01\0",
-            ),
+    fn the_rewrite_records_of_an_older_release_are_still_read() {
+        let stored: [(Record, &[u8]); 4] = [
+            (Record::OldEarlyRewrite, b"\x0a\x08\x09\x01\x01\x02"),
+            (Record::OldReplacement, b"\x05\x07\x01\x02\0\x01\x01"),
+            (Record::OldRewrites, b"\x07\x07\x09\x01"),
+            (Record::OldRetyping, b"\x08\x07\x01\0\x01\0"),
         ];
-        assert_stored_as(pinned);
+        let mut reader = RecordReader::default();
+        for (record, bytes) in stored {
+            reader.push(&[&[0, 0, 0, bytes.len() as u8], bytes].concat());
+            assert_eq!(reader.pop(), Ok(Some(record)));
+            assert!(reader.is_empty());
+        }
     }
 }

@@ -226,9 +226,7 @@ impl State {
             ..user
         });
         slot.generation = self.generation.get();
-        if self.slots.coordinator.router().cluster_version() >= base::ClusterVersion::V7 {
-            slot.sightings = self.sightings.borrow().clone();
-        }
+        slot.sightings = self.sightings.borrow().clone();
         slot.store_in(hold);
         hold.advance(to.min(sent));
         Some(())

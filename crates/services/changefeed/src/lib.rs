@@ -12,34 +12,27 @@
 //! - A slot advances only as far as its consumer has confirmed, and was sent.
 //! - A transaction gives what its change log says it did, each change under the definitions of its time.
 //!   Only one that has no log of a table gives the net change to each row.
+//! - A table rewrite gives nothing, as in PostgreSQL.
 //! - A feed that has no right way to tell of a commit ends before giving all of it.
 //! - Memory is bounded: a large transaction is read again, and never kept.
 //!
 //! This crate knows nothing of sockets or sessions, nor how a catalog is stored.
 
 mod advance;
-mod audience;
 mod command;
 mod decoder;
 mod feed;
 mod format;
-mod freed;
 mod lease;
 mod log;
 pub mod lsn;
 mod net;
 mod options;
 mod output;
-mod overtaken;
 mod pgoutput;
 mod published;
-mod redefinition;
 mod relation;
 mod replay;
-mod retyped;
-mod rewrite;
-mod rewritten;
-mod series;
 mod sightings;
 mod slots;
 mod source;
@@ -47,10 +40,9 @@ mod test_decoding;
 mod whole;
 
 pub use advance::Advance;
-pub use audience::{Audience, Telling};
 pub use command::{Command, SnapshotAction, fuzz};
-pub use feed::{Feed, History, RowPages};
-pub use format::{Early, OldRows, Part, Record, Retyping, TruncateOptions};
+pub use feed::{Feed, History};
+pub use format::{Part, Record, TruncateOptions};
 pub use lease::Lease;
 pub use options::{Given, Options, Plugin};
 pub use output::{Chunk, Message};

@@ -1,16 +1,15 @@
 //! One commit's change log, as it is known once it has been read through.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use base::{HashMap, Key, TableId};
+use base::{HashMap, Key};
 use bytes::Bytes;
 use catalog::Oid;
 use changes::Change;
 use types::SqlError;
 
-use crate::format::{Early, Record, RecordReader, Retyping, damaged};
-use crate::series::Series;
+use crate::format::{Record, RecordReader, damaged};
 
 #[derive(Default)]
 pub struct Log {
@@ -24,10 +23,6 @@ pub struct Log {
     pub kept: Option<Vec<Record>>,
     /// The rows that it names only by their keys.
     pub named: HashMap<Key, NamedRow>,
-    pub series: BTreeMap<TableId, Series>,
-    /// Each series that is to be given early, after the number of the record that it precedes.
-    pub early: BTreeSet<(u64, TableId)>,
-    pub retypings: Vec<Retyping>,
     tables: BTreeSet<Oid>,
     reader: RecordReader,
     room_bytes: usize,
@@ -67,53 +62,13 @@ impl Log {
                 Record::Stored { key, .. } | Record::Addition { key, .. } => {
                     self.named.entry(key.clone()).or_default().uses += 1;
                 }
-                Record::Rewrites { table, series, .. } => (self.series.entry(*series))
-                    .or_insert_with(|| Series::new(*table, self.records))
-                    .add_account(self.records),
-                Record::Early(early) => self.add_early(early)?,
-                Record::Retyping(it) => self.retypings.push(it.clone()),
                 _ => {}
-            }
-            for series in self.series.values_mut() {
-                series.add(self.records, &record)?;
             }
             if let Some(kept) = &mut self.kept {
                 kept.push(record);
             }
         }
         Ok(())
-    }
-
-    fn add_early(&mut self, early: &Early) -> Result<(), SqlError> {
-        let unknown = || damaged("it repeats rewrites that it lacks");
-        self.series
-            .get_mut(&early.series)
-            .ok_or_else(unknown)?
-            .is_early = true;
-        if let Some(place) = self
-            .series
-            .get(&early.original)
-            .ok_or_else(unknown)?
-            .place_for(early)
-        {
-            // An account for an earlier index is not ordered for this one.
-            let table = self.series[&early.series].table;
-            self.early
-                .retain(|it| it.0 != place || self.series[&it.1].table != table);
-            self.early.insert((place, early.series));
-        }
-        Ok(())
-    }
-
-    /// What is needed to read it again for one early series alone.
-    pub fn only(&self, name: TableId) -> Self {
-        let mut series = self.series[&name].clone();
-        series.is_early = false;
-        Self {
-            series: BTreeMap::from([(name, series)]),
-            retypings: self.retypings.clone(),
-            ..Self::default()
-        }
     }
 
     pub fn check_whole(&self) -> Result<(), SqlError> {

@@ -6,8 +6,8 @@ use std::rc::Rc;
 
 use base::Timestamp;
 use tokio::sync::mpsc;
+use types::Lsn;
 use types::time::Style;
-use types::{Lsn, SqlError, Value};
 
 use crate::relation::{Edit, Relation};
 use crate::{Options, Plugin, TruncateOptions, lsn, pgoutput, test_decoding};
@@ -94,20 +94,6 @@ impl Output {
 
     pub fn edit(&mut self, relation: &Relation, edit: &Edit) {
         self.change([relation], Event::Edit(relation, edit));
-    }
-
-    /// Gives whatever is published of a change from `old` to `new`.
-    pub async fn rows(
-        &mut self,
-        relation: &Relation,
-        old: Option<Vec<Value>>,
-        new: Option<Vec<Value>>,
-    ) -> Result<(), SqlError> {
-        if let Some(edit) = relation.edit(old, new)? {
-            self.edit(relation, &edit);
-            self.flush_if_full().await;
-        }
-        Ok(())
     }
 
     pub fn commit(&mut self) {

@@ -14,7 +14,6 @@ use types::{Columns, Expr, Modifier, SqlError, SqlState, Type, Value};
 /// PostgreSQL takes the types below this to be the same everywhere.
 const FIRST_DESCRIBED_TYPE: u32 = 10_000;
 
-#[derive(Clone)]
 pub struct Relation {
     /// The table that has the rows. A partition may be published as one of its ancestors.
     pub stored: Rc<Table>,
@@ -24,8 +23,6 @@ pub struct Relation {
     /// Never [`ReplicaIdentity::Nothing`]: a row with no key is known by all of its values.
     pub identity: ReplicaIdentity,
     pub columns: Vec<Column>,
-    /// Whether a column list leaves any out.
-    pub omits_columns: bool,
     pub publishes: Publishes,
     /// What each publication gives, and of which rows. Empty if none has a condition.
     filters: Vec<(Publishes, Option<Expr>)>,
@@ -36,7 +33,6 @@ pub struct Relation {
     is_announced: Cell<bool>,
 }
 
-#[derive(Clone)]
 pub struct Column {
     pub name: String,
     /// In a stored row.
@@ -153,8 +149,6 @@ impl Relation {
             name: named.name.clone(),
             identity: key.map_or(ReplicaIdentity::Full, |_| named.replica_identity),
             columns,
-            omits_columns: (named.visible_columns())
-                .any(|(at, it)| !is_wanted(at) && !matches!(it.source, Source::Generated(_))),
             publishes: Publishes::ALL,
             filters: Vec::new(),
             positions,
@@ -166,11 +160,6 @@ impl Relation {
     /// Whether the consumer has yet to be told of its columns. It is taken to be told now.
     pub fn must_announce(&self) -> bool {
         !self.is_announced.replace(true)
-    }
-
-    /// For when the consumer has been told of other columns under the same OID.
-    pub fn announce_again(&self) {
-        self.is_announced.set(false);
     }
 
     pub fn decode(&self, change: &Change) -> Result<Option<Edit>, SqlError> {
@@ -221,7 +210,7 @@ impl Relation {
     }
 
     /// Whether the row is in any of the publications that `gives` picks.
-    pub fn passes(&self, gives: fn(Publishes) -> bool, row: &[Value]) -> Result<bool, SqlError> {
+    fn passes(&self, gives: fn(Publishes) -> bool, row: &[Value]) -> Result<bool, SqlError> {
         for (_, filter) in self.filters.iter().filter(|it| gives(it.0)) {
             let holds = |it: &Expr| it.holds(&Rearranged(row, &self.positions), &[]);
             if filter.as_ref().map_or(Ok(true), holds)? {
@@ -242,67 +231,6 @@ impl Relation {
         self.publishes.truncates && self.oid == self.stored.oid
     }
 
-    pub fn is_known_by_all(&self) -> bool {
-        self.identity == ReplicaIdentity::Full && self.stored.primary_index.is_none()
-    }
-
-    /// Whether a PostgreSQL that lacks the values of the `drawn` columns would stop at a delete. With no
-    /// key it compares whole rows, and `json` has no equality.
-    pub fn cannot_be_searched(&self, drawn: &[usize]) -> bool {
-        self.lacks_key_without(drawn) && self.columns.iter().any(|it| !it.ty.is_ordered())
-    }
-
-    /// Whether a copy has no key for its rows until it has the values of the `drawn` columns, if then.
-    pub fn lacks_key_without(&self, drawn: &[usize]) -> bool {
-        let key = self.stored_key();
-        key.is_empty() || key.iter().any(|at| drawn.contains(at))
-    }
-
-    /// The columns of the table's [key](Table::finding_index), if it has one.
-    pub fn stored_key(&self) -> Vec<usize> {
-        (self.stored.finding_index().and_then(|it| it.columns())).unwrap_or_default()
-    }
-
-    /// Otherwise a copy may have rows that the table has not, or lack some.
-    pub fn mirrors_rows(&self) -> bool {
-        self.publishes.inserts && self.publishes.updates && self.publishes.deletes
-    }
-
-    /// Those by which a consumer finds a row, keeps it apart from others, or has it at all.
-    pub fn distinguishing_positions(&self) -> impl Iterator<Item = usize> {
-        let key = self
-            .columns
-            .iter()
-            .filter(|it| it.is_key)
-            .map(|it| it.position);
-        key.chain(self.constraining_positions())
-    }
-
-    /// Those that a row filter reads, or a unique index other than the key by which rows are stored.
-    pub fn constraining_positions(&self) -> impl Iterator<Item = usize> {
-        (self.unique_positions.iter().copied()).chain(self.filtered_positions())
-    }
-
-    fn filtered_positions(&self) -> Vec<usize> {
-        let mut all = Vec::new();
-        for filter in self.filters.iter().flat_map(|it| &it.1) {
-            filter.each_column(&mut |at| all.push(self.positions[at]));
-        }
-        all
-    }
-
-    /// Whether a consumer could tell of a change to this column.
-    pub fn reads(&self, position: usize) -> bool {
-        self.columns.iter().any(|it| it.position == position)
-            || self.filtered_positions().contains(&position)
-    }
-
-    /// False for an update that leaves each published value as it was.
-    pub fn shows(&self, edit: &Edit) -> bool {
-        !matches!(edit, Edit::Update(Some(old), new)
-            if self.columns.iter().all(|it| old[it.position].is_identical(&new[it.position])))
-    }
-
     /// Whether an update leaves alone the primary key, and any other that is the replica identity.
     pub fn keeps_key(&self, old: &[Value], new: &[Value]) -> bool {
         self.stored.key.iter().all(|at| old[*at] == new[*at])
@@ -312,98 +240,6 @@ impl Relation {
     fn changes_identity(&self, old: &[Value], new: &[Value]) -> bool {
         (self.columns.iter())
             .any(|it| it.is_key && !old[it.position].is_identical(&new[it.position]))
-    }
-
-    /// Whether a copy that has numbered its rows itself, in one of the `drawn` columns, may have keys that
-    /// the table has not. Only a lone key of a whole table is the same set of numbers in any order.
-    pub fn may_be_numbered_otherwise(&self, drawn: &[usize]) -> bool {
-        let key = self.stored_key();
-        let is_whole = self.filters.is_empty() && self.stored.partition.is_none();
-        key.iter().any(|at| drawn.contains(at)) && !(key.len() == 1 && is_whole)
-    }
-
-    /// How to name the rows of a copy that has yet to be told the values of these new columns.
-    ///
-    /// One that has given its rows the same set of numbers loses them when they are deleted by their new values.
-    /// One that has drawn other keys would keep them. So if rows `are_deleted`, it is not told of
-    /// such a column, and stops if that is in its key.
-    pub fn before_drawing(&self, drawn: &[usize], are_deleted: bool) -> Self {
-        self.is_announced.set(false);
-        let mut relation = self.clone();
-        if self
-            .columns
-            .iter()
-            .any(|it| it.is_key && drawn.contains(&it.position))
-        {
-            let is_counted = |it: &Column| {
-                matches!(it.ty, Type::SmallInt | Type::Integer | Type::BigInt)
-                    && !self.may_be_numbered_otherwise(&[it.position])
-            };
-            relation
-                .columns
-                .retain(|it| !are_deleted || is_counted(it) || !drawn.contains(&it.position));
-            relation.know_rows_by_all_columns();
-        }
-        relation
-    }
-
-    /// This under the names that `last` has, and with those of its columns that our rows have. Where
-    /// a column's last value `is_known`, the rows must have been given that.
-    pub fn shaped_like(
-        &self,
-        last: &Self,
-        is_known: impl Fn(usize) -> bool,
-        has_new_key: bool,
-    ) -> Self {
-        // A later column is given only to find rows by. Its first value may break a later constraint.
-        let key = last.stored_key();
-        let column = |late: &Column| {
-            let own = self.columns.iter().find(|it| it.position == late.position);
-            let finds_rows = late.position >= self.stored.columns.len()
-                && (key.is_empty() || key.contains(&late.position));
-            let was_generated = (self.stored.columns.get(late.position))
-                .is_some_and(|it| matches!(it.source, Source::Generated(_)));
-            let is_late = is_known(late.position) && (own.is_some() || was_generated || finds_rows);
-            Some(Column {
-                name: late.name.clone(),
-                is_key: late.is_key,
-                ..is_late.then_some(late).or(own)?.clone()
-            })
-        };
-        self.is_announced.set(false);
-        let mut relation = Self {
-            oid: last.oid,
-            schema: last.schema.clone(),
-            name: last.name.clone(),
-            identity: last.identity,
-            columns: last.columns.iter().filter_map(column).collect(),
-            ..self.clone()
-        };
-        if has_new_key || self.stored_key() != last.stored_key() {
-            relation.know_rows_by_all_columns();
-        }
-        relation
-    }
-
-    /// This with the types that `last` has, and with each further column of that which `is_added`.
-    pub fn retyped_like(&self, last: &Self, is_added: impl Fn(usize) -> bool) -> Self {
-        let column = |late: &Column| {
-            let own = self.columns.iter().find(|it| it.position == late.position);
-            (own.is_some() || is_added(late.position)).then(|| Column {
-                is_key: own.map_or(self.identity == ReplicaIdentity::Full, |it| it.is_key),
-                ..late.clone()
-            })
-        };
-        Self {
-            columns: last.columns.iter().filter_map(column).collect(),
-            is_announced: Cell::default(),
-            ..self.clone()
-        }
-    }
-
-    fn know_rows_by_all_columns(&mut self) {
-        self.columns.iter_mut().for_each(|it| it.is_key = true);
-        self.identity = ReplicaIdentity::Full;
     }
 
     /// Fails unless a delete and an insert can stand for an update.
@@ -446,7 +282,7 @@ impl Relation {
 pub fn unsendable(state: SqlState, table: &str, commit: Timestamp, cause: &str) -> SqlError {
     let message = format!("cannot send the changes to table \"{table}\": {cause}");
     let hint = format!(
-        "Start again from a new slot's snapshot, or read up to {}, mend the copy, and advance the slot to {}, which passes over this whole transaction.",
+        "Start again from a new slot's snapshot, or read up to {}, repair the subscriber, and advance the slot to {}, which passes over this whole transaction.",
         crate::lsn::of_commit(commit),
         crate::lsn::after(commit)
     );

@@ -13,7 +13,6 @@ use crate::log::{Log, piece_in};
 use crate::output::Output;
 use crate::published::{Published, Subscription};
 use crate::relation::{Edit, Relation};
-use crate::rewritten::Rewritten;
 use crate::source::Source;
 use crate::{Part, Record, TruncateOptions};
 
@@ -22,20 +21,11 @@ type Row = Vec<Value>;
 pub struct Replay<'r, 'a> {
     commit: Timestamp,
     log: Log,
-    /// How many of its records have been passed, and how many of those were retypings.
-    records: u64,
-    retypings: usize,
-    /// False if it is read again for an [early](crate::Early) account.
-    gives_writes: bool,
     subscription: &'r Subscription<'a>,
     /// As of the last record that needed it.
     published: &'r mut Published,
     /// The catalog, if definitions have come since.
     redefined: Option<Rc<Catalog>>,
-    /// As of the commit, once a rewrite has needed that.
-    published_last: Option<Published>,
-    /// `None` if nothing is given of the rewrites that were last begun.
-    rewritten: Option<Rewritten>,
     output: &'r mut Output,
 }
 
@@ -50,14 +40,9 @@ impl<'r, 'a> Replay<'r, 'a> {
         Self {
             commit,
             log,
-            records: 0,
-            retypings: 0,
-            gives_writes: true,
             subscription,
             published,
             redefined: None,
-            published_last: None,
-            rewritten: None,
             output,
         }
     }
@@ -66,7 +51,7 @@ impl<'r, 'a> Replay<'r, 'a> {
     pub async fn give(mut self, source: &Source<'_>) -> Result<(), TxnError> {
         if let Some(records) = self.log.kept.take() {
             for record in records {
-                self.pass(record, source).await?;
+                self.give_record(record).await?;
             }
             return Ok(());
         }
@@ -76,37 +61,9 @@ impl<'r, 'a> Replay<'r, 'a> {
                 reader.push(&piece_in(&change)?);
             }
             while let Some(record) = reader.pop()? {
-                self.pass(record, source).await?;
+                self.give_record(record).await?;
             }
         }
-        Ok(())
-    }
-
-    async fn pass(&mut self, record: Record, source: &Source<'_>) -> Result<(), TxnError> {
-        self.records += 1;
-        while let Some(&(place, series)) = self.log.early.first()
-            && place == self.records
-        {
-            self.log.early.pop_first();
-            Box::pin(self.give_early(series, source)).await?;
-        }
-        if self.gives_writes || record.changed_tables().is_empty() {
-            self.give_record(record).await?;
-        }
-        Ok(())
-    }
-
-    async fn give_early(&mut self, series: TableId, source: &Source<'_>) -> Result<(), TxnError> {
-        let mut published = self
-            .subscription
-            .published_at(Timestamp(self.commit.0 - 1))
-            .await?;
-        let log = (self.commit, self.log.only(series));
-        let mut replay = Replay::new(log, self.subscription, &mut published, self.output);
-        replay.gives_writes = false;
-        replay.give(source).await?;
-        let relation = self.relation(self.log.series[&series].table).await?;
-        relation.inspect(|it| it.announce_again());
         Ok(())
     }
 
@@ -120,7 +77,7 @@ impl<'r, 'a> Replay<'r, 'a> {
                 part,
             } => {
                 if let Some(relation) = self.relation(table).await? {
-                    self.give_row(&relation, old, new, part).await?;
+                    self.give_row(&relation, old, new, part)?;
                 }
             }
             Record::Stored { table, key } => self.give_stored(table, &key).await?,
@@ -133,8 +90,7 @@ impl<'r, 'a> Replay<'r, 'a> {
                 if let Some(relation) = self.relation(table).await? {
                     let old = self.take_old_row(&key).await?;
                     let new = mutation.apply(&old, &parameters)?;
-                    self.give_row(&relation, Some(old), new, Part::Whole)
-                        .await?;
+                    self.give_row(&relation, Some(old), new, Part::Whole)?;
                 }
             }
             Record::Definition {
@@ -143,25 +99,12 @@ impl<'r, 'a> Replay<'r, 'a> {
                 text,
             } => self.define(database, oid, &text)?,
             Record::Truncation { tables, options } => self.truncate(tables, options).await?,
-            Record::Replacement {
-                table: _,
-                changed,
-                drawn,
-                updates,
-            } => {
-                if let Some(rewritten) = &mut self.rewritten {
-                    rewritten.begin_replacing(&changed, drawn, updates, self.output);
-                }
-            }
-            Record::Rewrites {
-                table,
-                series,
-                has_new_key,
-            } => {
-                Box::pin(self.turn_to_rewrites(table, series, has_new_key)).await?;
-            }
-            Record::Retyping(_) => self.retypings += 1,
-            Record::Complete | Record::Unlogged { .. } | Record::Early(_) => {}
+            Record::Complete
+            | Record::Unlogged { .. }
+            | Record::OldReplacement
+            | Record::OldRewrites
+            | Record::OldRetyping
+            | Record::OldEarlyRewrite => {}
         }
         self.output.flush_if_full().await;
         Ok(())
@@ -172,7 +115,7 @@ impl<'r, 'a> Replay<'r, 'a> {
             return Ok(());
         };
         let (new, old) = (self.last_row(key).await?, self.take_old_row(key).await?);
-        self.give_row(&relation, Some(old), new, Part::Whole).await
+        Ok(self.give_row(&relation, Some(old), new, Part::Whole)?)
     }
 
     async fn truncate(
@@ -189,49 +132,13 @@ impl<'r, 'a> Replay<'r, 'a> {
         Ok(())
     }
 
-    async fn turn_to_rewrites(
-        &mut self,
-        table: Oid,
-        series: TableId,
-        has_new_key: bool,
-    ) -> Result<(), TxnError> {
-        self.rewritten = None;
-        let Some(series) = self.log.series.get_mut(&series).filter(|it| !it.is_early) else {
-            return Ok(());
-        };
-        series.accounts -= 1;
-        if series.accounts > 0 {
-            return Ok(());
-        }
-        let writes = series.writes.clone();
-        let Some(relation) = self.relation(table).await? else {
-            return Ok(());
-        };
-        let last = match &mut self.published_last {
-            Some(last) => last,
-            none => none.insert(Box::pin(self.subscription.published_at(self.commit)).await?),
-        };
-        let later = self.log.retypings[self.retypings..]
-            .iter()
-            .filter(|it| it.table == table);
-        self.rewritten = (last.relation(table)?).map(|last| {
-            Rewritten::new(
-                [&relation, &last],
-                later.cloned().collect(),
-                &writes,
-                has_new_key,
-            )
-        });
-        Ok(())
-    }
-
-    async fn give_row(
+    fn give_row(
         &mut self,
         relation: &Relation,
         old: Option<Bytes>,
         stored: Option<Bytes>,
         part: Part,
-    ) -> Result<(), TxnError> {
+    ) -> Result<(), SqlError> {
         let decode = |row: Option<&[u8]>| row.map(|it| relation.stored.decode(it)).transpose();
         let (old, new) = (decode(old.as_deref())?, decode(stored.as_deref())?);
         if let Some(new) = new.as_ref().filter(|_| !self.log.named.is_empty())
@@ -239,12 +146,14 @@ impl<'r, 'a> Replay<'r, 'a> {
         {
             named.old = Some(stored);
         }
-        let edit = match (part, &mut self.rewritten) {
-            (Part::Whole, _) => relation.edit(old, new)?,
-            (Part::Departure | Part::Arrival, _) => self.half(relation, [old, new], part)?,
-            (_, Some(rewritten)) => {
-                let commit = (self.subscription, self.commit);
-                return Box::pin(rewritten.give([old, new], part, commit, self.output)).await;
+        let edit = match part {
+            Part::Whole => relation.edit(old, new)?,
+            Part::Departure | Part::Arrival => self.half(relation, [old, new], part)?,
+            // Whoever ran that rewrite may have counted on its subscribers being sent the new values.
+            _ if relation.publishes.updates => {
+                let cause =
+                    "it was rewritten by release 0.4.1, whose rewritten rows are no longer sent";
+                return Err(relation.unsendable(self.commit, cause));
             }
             _ => None,
         };

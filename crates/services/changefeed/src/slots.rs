@@ -144,7 +144,7 @@ impl Slots {
         loop {
             let mut vacancy = (self.holds().vacancy(name).await?)
                 .ok_or_else(|| problem(SqlState::DUPLICATE_OBJECT, name, "already exists"))?;
-            if plugin == Plugin::TestDecoding && vacancy.txn.keeps_change_log() {
+            if plugin == Plugin::TestDecoding {
                 let (database, txn) = (self.client.database, &mut vacancy.txn);
                 self.databases.decode_whole(database, true, txn).await?;
             }

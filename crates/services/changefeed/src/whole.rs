@@ -29,14 +29,12 @@ pub(crate) async fn settle(
     databases: &dyn Databases,
 ) -> Result<(), TxnError> {
     let (mut txn, holds) = holds.lock().await?;
-    if txn.keeps_change_log() {
-        let is_on = decoded_whole(&holds).contains(&database);
-        databases.decode_whole(database, is_on, &mut txn).await?;
-    }
+    let is_on = decoded_whole(&holds).contains(&database);
+    databases.decode_whole(database, is_on, &mut txn).await?;
     txn.commit().await.map(drop)
 }
 
-/// For a cluster that has just begun to keep change logs.
+/// Has the `test_decoding` slots of a cluster from before version 7 keep change logs from now on.
 pub async fn adopt_older_slots(host: &Host, coordinator: &Coordinator, databases: &dyn Databases) {
     let holds = Holds::new(coordinator);
     let adopt = async || {

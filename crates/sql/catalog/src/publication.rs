@@ -148,10 +148,12 @@ impl Catalog {
 
     /// Whether a feed may give this table's changes, so that its writers must keep a change log.
     pub fn logs_changes_to(&self, table: &Rc<Table>) -> bool {
-        self.is_decoded_whole && table.is_publishable()
-            || self
-                .publications()
-                .any(|it| self.published_as(it, table).is_some())
+        self.is_decoded_whole && table.is_publishable() || self.is_published(table)
+    }
+
+    /// Whether any publication has the table, or an ancestor of it.
+    pub fn is_published(&self, table: &Rc<Table>) -> bool {
+        (self.publications()).any(|it| self.published_as(it, table).is_some())
     }
 
     pub fn may_log_changes(&self) -> bool {

@@ -45,11 +45,9 @@ impl Catalogs {
         let (latest, _) = self.latest(database).await?;
         draft.check(&latest, Occasion::Commit(txn.id()))?;
         draft.check_indexes(&latest)?;
-        if txn.keeps_change_log() {
-            draft.check_logging(&latest)?;
-            draft.note_lost_publication(&latest, txn).await?;
-            draft.close_change_log(txn).await?;
-        }
+        draft.check_logging(&latest)?;
+        draft.note_lost_publication(&latest, txn).await?;
+        draft.close_change_log(txn).await?;
         // Many transactions may each have been within one share.
         Ok(draft.check_shares(&latest, self.max_weight_bytes)?)
     }
@@ -61,25 +59,16 @@ impl Catalogs {
         draft: Draft,
         mut txn: Transaction,
     ) -> Result<Option<Timestamp>, Failure> {
-        let (id, predates_logs) = (txn.id(), txn.predates_change_logs());
-        let needs_change_log = predates_logs || txn.keeps_change_log();
-        if predates_logs && draft.premises.has_written_any() {
-            draft.check_logging(&Box::pin(self.latest(database)).await?.0)?;
-        }
+        let id = txn.id();
         let check = async |at_commit: &Transaction| {
             if !draft.premises.are_at_stake() || base::planted!("commit-under-any-schema") {
                 return Ok(());
             }
             let committed = self.committed(database, at_commit).await?;
-            if needs_change_log {
-                draft.check_logging(&committed)?;
-            }
+            draft.check_logging(&committed)?;
             draft.check(&committed, Occasion::Commit(id))
         };
-        if draft.hidden_writes().next().is_some()
-            && txn.keeps_change_log()
-            && txn.has_changed_rows()
-        {
+        if draft.hidden_writes().next().is_some() && txn.has_changed_rows() {
             Box::pin(draft.log_hidden_writes(&mut txn)).await?;
         }
         if txn.has_changed_catalog() || (txn.has_only_locked() && draft.premises.has_written_any())

@@ -39,7 +39,6 @@ mod outdated;
 mod plans;
 mod premises;
 mod reclaim;
-mod rewrites;
 mod rows;
 mod seen_publications;
 mod sponsor;
@@ -62,7 +61,6 @@ pub use occupancy::{Occupancy, Occupant};
 pub use plans::{Outlook, Plans};
 pub use premises::{Intent, Occasion, Preparations, check_meaning};
 pub use reclaim::reclaim_dropped_storage;
-pub use rewrites::{Rewrites, Told};
 pub use rows::{TableRows, duplicate_in};
 pub use sponsor::{Shield, Sponsor};
 

@@ -3,7 +3,6 @@
 //! A new publication or slot waits for no writer. One that began to write a table before then goes on
 //! without logging it, and a feed gives its net change to each row. If that could hide anything, because
 //! it has both taken and freed keys there, or has changed definitions, it fails as after a conflict.
-//! The same goes for one that began before the cluster kept change logs.
 //!
 //! So does one whose log has only some of its writes to a table. The exception is a transaction that
 //! changes definitions: it may leave out each write that those kept from being published.
@@ -24,10 +23,9 @@ use planner::{KeyChanges, UnloggedWrites};
 
 use super::draft::overlay;
 use super::news::announce;
-use super::rewrites::Consumers;
 use super::seen_publications::SeenPublications;
 use super::stored::Entry;
-use super::{Draft, Rewrites, Settled};
+use super::{Draft, Settled};
 
 /// What one transaction's change log has, and lacks.
 #[derive(Clone, Default)]
@@ -43,9 +41,6 @@ pub struct Logging {
     /// Whether it made any while its database had no feed.
     has_withheld_definitions: bool,
     additions: usize,
-    /// The latest of each table.
-    rewrites: Option<Rc<OrdMap<Oid, Rewrites>>>,
-    consumers: Option<Rc<Consumers>>,
     publications: Option<Rc<SeenPublications>>,
 }
 
@@ -93,26 +88,6 @@ impl Logging {
 impl Draft {
     pub fn note_logged(&mut self, table: Oid) {
         self.logging.logged.insert(table);
-        if let Some(all) = &mut self.logging.rewrites
-            && let Some(told) = (Rc::make_mut(all).get_mut(&table)).and_then(|it| it.told.as_mut())
-        {
-            told.is_followed = true;
-        }
-    }
-
-    pub fn rewrites_of(&self, table: Oid) -> Option<&Rewrites> {
-        self.logging.rewrites.as_ref()?.get(&table)
-    }
-
-    /// For a rewrite that is logged under `visible`, which is `committed` with its own changes.
-    pub fn note_consumers(&mut self, committed: &Catalog, visible: &Catalog) {
-        let first = || Consumers::of(committed).into();
-        Rc::make_mut(self.logging.consumers.get_or_insert_with(first)).heeds_filters |=
-            Consumers::have_filters(visible);
-    }
-
-    pub fn note_rewrites(&mut self, table: Oid, rewrites: Rewrites) {
-        Rc::make_mut(self.logging.rewrites.get_or_insert_default()).insert(table, rewrites);
     }
 
     /// For a write that was planned under `catalog`.
@@ -123,6 +98,7 @@ impl Draft {
         }
     }
 
+    /// For a rewrite of a table that no feed may give. The transaction fails if that changes before its commit.
     pub fn note_unlogged_rewrite(&mut self, table: Oid) {
         self.logging.note_unlogged(table, KeyChanges::default());
     }
@@ -233,10 +209,6 @@ impl Draft {
     /// Fails if a feed could not tell rightly of its commit under the `committed` catalog.
     pub(super) fn check_logging(&self, committed: &Rc<Catalog>) -> Result<(), Failure> {
         let logging = &self.logging;
-        if (logging.consumers.as_ref()).is_some_and(|it| !it.stand_for(committed)) {
-            let rewritten = logging.rewrites.iter().flat_map(|it| it.keys().copied());
-            check_unpublished(rewritten, &self.over(committed))?;
-        }
         if let Some(seen) = &logging.publications
             && let Some(table) = (logging.logged.iter().filter_map(|it| committed.table(*it)))
                 .find(|it| seen.differ_for(it, committed))

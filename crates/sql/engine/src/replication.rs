@@ -4,13 +4,10 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use base::{LocalFuture, Timestamp};
-use catalog::{Catalog, Oid, Table};
-use catalog_store::{Catalogs, Draft, TableRows};
-use changefeed::{
-    Advance, Client, Feed, Given, History, Lease, Options, RowPages, Slots, Temporaries,
-};
-use coordinator::{Reader, Transaction};
-use futures_util::stream::try_unfold;
+use catalog::{Catalog, Oid};
+use catalog_store::{Catalogs, Draft};
+use changefeed::{Advance, Client, Feed, Given, History, Lease, Options, Slots, Temporaries};
+use coordinator::Transaction;
 use types::{Lsn, SqlError};
 
 use crate::effects::Effect;
@@ -116,16 +113,6 @@ impl History for Database {
         txn: &'a Transaction,
     ) -> LocalFuture<'a, Result<Rc<Catalog>, SqlError>> {
         Box::pin(async { self.0.committed(self.1, txn).await.map_err(|it| it.error) })
-    }
-
-    fn rows(&self, reader: &Reader, table: &Table) -> RowPages {
-        Box::pin(try_unfold(
-            TableRows::any(reader, table, None),
-            async |mut rows| {
-                let page = rows.next().await.map_err(|it| it.error)?;
-                Ok(page.map(|page| (page, rows)))
-            },
-        ))
     }
 }
 

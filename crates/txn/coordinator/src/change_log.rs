@@ -30,8 +30,6 @@ const NUMBERS_BYTES: usize = size_of::<[u64; 2]>();
 
 #[derive(Clone)]
 pub(crate) struct ChangeLog {
-    /// Whether the cluster's version allowed for one when the transaction began.
-    pub is_kept: bool,
     /// That of the latest write.
     pub slot: Slot,
     pub records: u64,
@@ -50,10 +48,9 @@ pub(crate) struct LogPosition {
     pub written_since: Option<Bytes>,
 }
 
-impl ChangeLog {
-    pub fn new(router: &protocol::Router) -> Self {
+impl Default for ChangeLog {
+    fn default() -> Self {
         Self {
-            is_kept: router.cluster_version() >= base::ClusterVersion::V7,
             slot: Slot(0),
             records: 0,
             number: None,
@@ -61,9 +58,10 @@ impl ChangeLog {
             unwritten: Vec::new(),
         }
     }
+}
 
+impl ChangeLog {
     pub fn append(&mut self, record: &[u8]) {
-        assert!(self.is_kept, "an older node would keep its pieces for ever");
         self.records += 1;
         self.unwritten.extend_from_slice(record);
     }
@@ -155,17 +153,6 @@ fn piece_bytes(host: &Host) -> usize {
 }
 
 impl Transaction {
-    pub fn keeps_change_log(&self) -> bool {
-        self.gathered
-            .as_ref()
-            .map_or(self.log.is_kept, |it| it.keeps_change_log())
-    }
-
-    /// Whether the cluster has begun to keep change logs since it began without one.
-    pub fn predates_change_logs(&self) -> bool {
-        !self.keeps_change_log() && ChangeLog::new(&self.shared.router).is_kept
-    }
-
     /// Adds a record to its change log.
     pub async fn log_change(&mut self, record: &[u8]) -> Result<(), TxnError> {
         if let Some(blind) = &mut self.gathered {

@@ -120,7 +120,7 @@ impl Transaction {
             progress: ShardProgress::default(),
             refused_at: None,
             gathered: None,
-            log: ChangeLog::new(&shared.router),
+            log: ChangeLog::default(),
             meter: Meter::default(),
             has_changed_rows: false,
             reach: Reach::Rows,

@@ -36,10 +36,6 @@ pub const FEED: Bill = Bill {
 
 const TABLES: [&str; 2] = ["wallets", "badges"];
 const PAY: &str = "UPDATE wallets SET n = n + $2 WHERE id = $1";
-/// Stands in the copy for a null, at which a rewrite parks one badge while the others move.
-const SPARE: i64 = i64::MIN;
-/// A rewrite's beginning, an update of each badge, and the one that parks.
-const EDITS_IN_A_REWRITE: usize = 5;
 const PAYERS_AT_ONCE: u64 = 4;
 const IN_USE: &str = "55006";
 const INVALIDATED: &str = "55000";
@@ -110,9 +106,10 @@ impl Feed {
                 "TRUNCATE badges".into(),
                 "INSERT INTO badges VALUES (1, 0), (2, 1), (3, 2)".into(),
             ],
+            // A rewrite sends nothing, so this one keeps each value.
             9 => vec![Request::new(
                 format!(
-                    "ALTER TABLE badges ALTER n TYPE {} USING (n + 1) % 3",
+                    "ALTER TABLE badges ALTER n TYPE {} USING n + 0",
                     random.pick(&["int", "bigint"])
                 ),
                 [],
@@ -267,14 +264,8 @@ impl Feed {
 impl Copy {
     /// Returns whether the transaction fits, message by message, and leaves the books whole.
     fn apply(&mut self, edits: &[Event]) -> bool {
-        let has_null = |it: &Change| it.new.iter().flatten().any(Option::is_none);
-        let fits = |(place, edit): (usize, &Event)| match edit {
-            Event::Change(it)
-                if has_null(it)
-                    && (place, edits.len(), &*it.table) != (0, EDITS_IN_A_REWRITE, "badges") =>
-            {
-                false
-            }
+        let fits = |edit: &Event| match edit {
+            Event::Change(it) if it.new.iter().flatten().any(Option::is_none) => false,
             Event::Change(change) => self.change(change) && self.has_distinct_badges(),
             Event::Truncate(tables) => {
                 self.rows.retain(|key, _| !tables.contains(&key.0));
@@ -283,10 +274,9 @@ impl Copy {
             _ => false,
         };
         edits.first() == Some(&Event::Begin)
-            && edits[1..].iter().enumerate().all(fits)
+            && edits[1..].iter().all(fits)
             && self.values("wallets").sum::<i64>() == 0
             && self.values("badges").count() == 3
-            && self.values("badges").all(|it| it != SPARE)
     }
 
     fn change(&mut self, change: &Change) -> bool {
@@ -297,7 +287,9 @@ impl Copy {
         };
         let key = (change.table.clone(), id);
         let had = match &change.new {
-            Some(new) => self.rows.insert(key, number(new, 1).unwrap_or(SPARE)),
+            Some(new) => self
+                .rows
+                .insert(key, number(new, 1).expect("it is no null")),
             None => self.rows.remove(&key),
         };
         let told = change.old.as_ref().and_then(|it| number(it, 1));

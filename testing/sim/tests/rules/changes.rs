@@ -16,7 +16,7 @@ use crate::stage::{
 };
 
 impl Bank<'_> {
-    fn coordinator(&self) -> Coordinator {
+    pub fn coordinator(&self) -> Coordinator {
         let (host, node) = (self.cluster.host(), self.cluster.coordinators[0].node());
         let map = node.unwrap().map_feed().unwrap().follow(&host, &self.links);
         let router = Router::new(&host, &self.links, map);

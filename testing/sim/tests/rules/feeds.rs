@@ -1,10 +1,10 @@
 //! Change logs, and what a feed gives of a transaction that has none.
 
-use base::{TableId, VersionRange};
+use base::TableId;
+use coordinator::Change;
 use futures_util::future::join_all;
-use node::Settings;
 
-use crate::stage::{Bank, SECOND, Teller, state, tell, tell_catching, tell_with};
+use crate::stage::{Alice, Bank, SECOND, Teller, state, tell, tell_catching};
 
 const OPEN: &str = "SELECT pg_create_logical_replication_slot('s', 'test_decoding')";
 const CHANGES: &str = "pg_logical_slot_get_changes('s', NULL, NULL, 'include-xids', '0')";
@@ -33,12 +33,6 @@ fn log_pieces(bank: &Bank) -> usize {
     versions
         .filter(|it| it.0.table() == TableId::CHANGE_LOG)
         .count()
-}
-
-fn tell_before_change_logs(story: impl AsyncFn(&Bank)) {
-    let mut settings = Settings::default();
-    settings.placement.versions = VersionRange::new(6, 6);
-    tell_with(settings, &[], story);
 }
 
 #[test]
@@ -86,7 +80,7 @@ fn a_transaction_too_large_to_keep_is_read_again_and_given_whole() {
 
 #[test]
 fn each_transaction_of_a_pipeline_is_given_by_itself() {
-    let story = async |bank: &Bank<'_>| {
+    tell(async |bank| {
         let teller = &mut bank.teller().await;
         run(teller, &[OUTBOX, OPEN]).await;
         for _ in 0..3 {
@@ -98,9 +92,7 @@ fn each_transaction_of_a_pipeline_is_given_by_itself() {
                 "BEGIN, INSERT 1, COMMIT, BEGIN, DELETE 1, COMMIT"
             );
         }
-    };
-    tell(story);
-    tell_before_change_logs(story);
+    });
 }
 
 #[test]
@@ -194,115 +186,45 @@ fn a_transaction_that_a_new_slot_overtakes_fails_only_if_its_net_change_could_hi
     });
 }
 
-async fn upgrade_nodes(bank: &Bank<'_>) {
-    let cluster = &bank.cluster;
-    for member in cluster.members() {
-        member.install(VersionRange::THIS_BUILD);
-        member.terminate(&cluster.host()).await;
-        member.start();
-        cluster.caught_up().await;
-    }
-    bank.sim.sleep(5 * SECOND).await;
-}
-
+/// Its log lacks its definitions, since its database had no feed when it made them.
 #[test]
-fn a_transaction_that_is_open_as_change_logs_begin_hides_no_row() {
-    tell_before_change_logs(async |bank| {
-        run(
-            &mut bank.teller().await,
-            &[OUTBOX, "CREATE PUBLICATION p FOR ALL TABLES"],
-        )
-        .await;
-        upgrade_nodes(bank).await;
-        let (mut sender, mut payer) = (bank.teller().await, bank.teller().await);
-        run(&mut sender, &["BEGIN", "INSERT INTO outbox VALUES (1)"]).await;
-        run(&mut payer, &["BEGIN", PAY]).await;
-        bank.cluster.admin().finalize().await.unwrap();
-        bank.sim.sleep(2 * SECOND).await;
-        run(&mut payer, &["INSERT INTO outbox VALUES (2)", "COMMIT"]).await;
-        run(&mut sender, &["DELETE FROM outbox WHERE id = 1"]).await;
-        assert_eq!(state(sender.run("COMMIT").await), "40001");
+fn a_feed_goes_on_past_a_drop_that_its_slot_has_overtaken() {
+    tell(async |bank| {
+        let (owner, migrator) = (&mut bank.teller().await, &mut bank.teller().await);
+        run(owner, &[OUTBOX, "INSERT INTO outbox VALUES (1)"]).await;
+        run(migrator, &["BEGIN", "DROP TABLE outbox"]).await;
+        bank.within(SECOND, run(owner, &[OPEN])).await;
+        run(migrator, &["COMMIT", PAY]).await;
+        assert_eq!(lines(owner).await, "BEGIN, UPDATE 101, COMMIT");
     });
 }
 
 #[test]
-fn a_slot_that_is_older_than_change_logs_has_them_once_the_cluster_is_upgraded() {
-    tell_before_change_logs(async |bank| {
-        let cluster = &bank.cluster;
-        run(&mut bank.teller().await, &[OUTBOX, OPEN, PAY]).await;
-        upgrade_nodes(bank).await;
-        assert_eq!(log_pieces(bank), 0);
-        cluster.admin().finalize().await.unwrap();
-        bank.sim.sleep(2 * SECOND).await;
+fn a_feed_ends_at_a_row_that_an_older_release_logged_for_a_rewrite() {
+    tell(async |bank| {
         let teller = &mut bank.teller().await;
-        run(
-            teller,
-            &["INSERT INTO outbox VALUES (1); DELETE FROM outbox"],
-        )
-        .await;
-        assert_eq!(
-            lines(teller).await,
-            "BEGIN, UPDATE 101, COMMIT, BEGIN, INSERT 1, DELETE 1, COMMIT"
-        );
-    });
-}
+        run(teller, &[OPEN, PAY]).await;
+        let table: u32 = text(teller, "SELECT 'accounts'::regclass::oid")
+            .await
+            .parse()
+            .unwrap();
+        // `Record::Row`, with no rows, and `Part::OldConversion`.
+        let record = base::codec::encode(&(0u8, table, None::<u8>, None::<u8>, 3u8));
+        let length = (record.len() as u32).to_be_bytes();
+        let mut rewrite = bank.coordinator().begin().await.unwrap();
+        let keys = [bank.key(Alice)];
+        let copy = Change::Put(rewrite.get(&keys).await.unwrap().remove(0));
+        rewrite.write(vec![(keys[0].clone(), copy)]).await.unwrap();
+        rewrite
+            .log_change(&[&length[..], &record].concat())
+            .await
+            .unwrap();
+        rewrite.commit().await.unwrap();
+        run(teller, &[PAY]).await;
 
-#[test]
-fn without_a_log_a_migration_is_told_from_the_rows_before_and_after_it() {
-    tell_before_change_logs(async |bank| {
-        let teller = &mut bank.teller().await;
-        let tables = "CREATE TYPE kind AS ENUM ('old'); CREATE TABLE twins (id int, n int); \
-                      CREATE TABLE limits (kind kind PRIMARY KEY, kinds kind[], amount numeric(9, 2)); \
-                      INSERT INTO limits VALUES ('old', '{old}', 1); INSERT INTO twins VALUES (1, 5), (1, 5)";
-        run(teller, &[OUTBOX, tables, OPEN]).await;
-        for (migration, told) in [
-            ("ALTER TYPE kind RENAME VALUE 'old' TO 'new'", ""),
-            (
-                "ALTER TABLE limits ALTER amount TYPE int USING NULL",
-                "BEGIN, UPDATE null, COMMIT",
-            ),
-            (
-                "DELETE FROM twins; INSERT INTO twins VALUES (1, 5), (2, 5); ALTER TABLE twins ADD PRIMARY KEY (id)",
-                "BEGIN, DELETE 5, DELETE 5, INSERT 5, INSERT 5, COMMIT",
-            ),
-            (
-                "INSERT INTO outbox VALUES (1); DROP TABLE outbox",
-                "BEGIN, INSERT 1, COMMIT",
-            ),
-        ] {
-            run(teller, &[migration]).await;
-            assert_eq!(lines(teller).await, told);
-        }
-    });
-}
-
-#[test]
-fn without_a_log_a_new_key_ends_a_feed_that_has_no_deletes() {
-    tell_before_change_logs(async |bank| {
-        let teller = &mut bank.teller().await;
-        let publish = "CREATE PUBLICATION p FOR ALL TABLES WITH (publish = 'insert, update')";
-        let open = OPEN.replace("test_decoding", "pgoutput");
-        run(
-            teller,
-            &[publish, &open, "UPDATE accounts SET id = 0 WHERE id = bob"],
-        )
-        .await;
-        let read = "SELECT * FROM pg_logical_slot_get_binary_changes('s', NULL, NULL, \
-                    'proto_version', '1', 'publication_names', 'p')";
-        assert_eq!(state(teller.run(read).await), "55000");
-    });
-}
-
-#[test]
-#[should_panic(expected = "the outbox row was not sent")]
-fn without_a_log_a_row_that_its_own_transaction_deletes_is_sent() {
-    tell_before_change_logs(async |bank| {
-        let teller = &mut bank.teller().await;
-        let send = "INSERT INTO outbox VALUES (1); DELETE FROM outbox";
-        run(teller, &[OUTBOX, OPEN, send]).await;
-        let sent = lines(teller).await;
-        assert!(!sent.is_empty(), "the outbox row was not sent");
-        assert_eq!(sent, "BEGIN, INSERT 1, DELETE 1, COMMIT");
+        let failure = teller.run(&format!("SELECT FROM {CHANGES}")).await;
+        assert!(format!("{failure:?}").contains("rewritten by release 0.4.1"));
+        assert_eq!(state(failure), "55000");
     });
 }
 

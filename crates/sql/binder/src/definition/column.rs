@@ -133,9 +133,6 @@ impl Editor<'_> {
         conversion.must_rewrite |= matches!(column.source, Source::Generated(_)) || is_volatile(&value)
 // A domain's constraints bind only if there are rows.
 || column.domain_default.as_ref().is_some_and(|it| it.operands().len() > 1);
-        if is_volatile(&value) {
-            conversion.plain.insert(position, super::Plain::Drawn);
-        }
         conversion.values.insert(position, value);
     }
 }

@@ -52,7 +52,7 @@ pub use alteration::{Alteration, Claim, Hold, names_of};
 pub use dependency::depended_on;
 pub(crate) use expression::columns_read;
 pub(crate) use expression::quote_literal;
-pub use work::{Plain, Work};
+pub use work::Work;
 
 use crate::Bound;
 use crate::type_name::name_types;

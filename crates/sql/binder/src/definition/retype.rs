@@ -11,7 +11,7 @@ use super::column::check_storable;
 use super::editor::Editor;
 use super::expression::columns_read;
 use super::foreign_key::check_types;
-use super::{Plain, options, refuse, sequence};
+use super::{options, refuse, sequence};
 use crate::Bound;
 
 impl Editor<'_> {
@@ -35,20 +35,7 @@ impl Editor<'_> {
         (column.ty, column.modifier) = (ty, modifier);
         column.collation = options::collation(collation, ty)?;
         let value = self.converted(table, at, using)?;
-        let was = old.columns[at].ty;
-        // The column itself has its old domain's guard until the table is put back.
-        let target = Column {
-            domain_default: self.catalog().domain_default(ty, modifier),
-            ..table.columns[at].clone()
-        };
-        let plain = using.map(|_| match types::signature::coercion(was, ty) {
-            Some(_) => Plain::Cast(crate::stored_in(&target, Expr::Column(at), was)),
-            None => Plain::Uncastable,
-        });
         let conversion = self.conversion(table.oid);
-        // It takes the place of any earlier `USING` in the same statement.
-        conversion.plain.remove(&at);
-        conversion.plain.extend(plain.map(|it| (at, it)));
         if conversion.values.contains_key(&at)
             || !is_as_stored(&value, at, &old.columns[at], modifier)
         {

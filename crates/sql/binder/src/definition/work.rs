@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use base::TableId;
 use catalog::{Column, Constraint, ForeignKey, Oid, Presence, Rule, Sequence, Source, Table};
 use types::{Expr, Type, Value};
 
@@ -19,15 +18,12 @@ pub enum Work {
         value: Expr,
     },
     /// Copies every row to the table's new storage, entries and all. `values` read the old row.
-    /// Generated columns are then computed, but for those that are `kept`. See [`Conversion::plain`].
+    /// Generated columns are then computed, but for those that are `kept`.
     Rewrite {
         from: Rc<Table>,
         table: Oid,
         values: Vec<Expr>,
         kept: Vec<usize>,
-        plain: BTreeMap<usize, Plain>,
-        /// Unused storage, for what a change log must remember, if the table may have one.
-        scratch: Option<TableId>,
     },
     NotNull {
         table: Oid,
@@ -72,19 +68,6 @@ pub struct Conversion {
     pub values: BTreeMap<usize, Expr>,
     /// If not, the only such columns are new ones, each with one value for all rows.
     pub must_rewrite: bool,
-    /// The columns whose values do not follow from the new definition.
-    pub plain: BTreeMap<usize, Plain>,
-}
-
-/// What a copy of a table makes of a column, if it is altered without `USING` and without volatile defaults.
-#[derive(Clone, PartialEq)]
-pub enum Plain {
-    /// It reads the old row.
-    Cast(Expr),
-    /// The copy needs some `USING` too.
-    Uncastable,
-    /// The column is new, and the copy has nulls in it.
-    Drawn,
 }
 
 impl Editor<'_> {
@@ -172,14 +155,11 @@ impl Editor<'_> {
                     if !columns_read(value).iter().any(is_converted))
             };
             let kept = (0..old.columns.len()).filter(is_kept).collect();
-            let is_logged = self.catalog().logs_changes_to(&new);
             return work.push(Work::Rewrite {
                 from,
                 table,
                 values,
                 kept,
-                plain: self.conversions[&table].plain.clone(),
-                scratch: is_logged.then(|| self.new_storage()),
             });
         }
         let new = self.table(table);

@@ -76,8 +76,7 @@ impl Group {
             note_uses(&mut self.uses, &self.merged);
         }
         let clashes = |(key, change): &(Key, Change)| {
-            (self.uses.get(key))
-                .is_some_and(|&it| it != Use::of(change) || it == Use::Write && !next.log.is_kept)
+            (self.uses.get(key)).is_some_and(|&it| it != Use::of(change))
         };
         let size = |(key, change): &(Key, Change)| key.as_bytes().len() + change.size_bytes();
         let (changes, bytes) = (next.changes().count(), next.changes().map(size).sum());

@@ -170,10 +170,6 @@ impl Blind {
         self.echoes
     }
 
-    pub fn keeps_change_log(&self) -> bool {
-        self.log.is_kept
-    }
-
     /// Adds a record to its change log, unless that would make it too large.
     pub fn log_change(&mut self, record: &[u8]) -> Result<(), TxnError> {
         self.room_bytes = self
@@ -368,7 +364,7 @@ impl Coordinator {
             has_row_locks: false,
             rank: None,
             has_redrawn: false,
-            log: ChangeLog::new(&self.0.router),
+            log: ChangeLog::default(),
         }
     }
 }

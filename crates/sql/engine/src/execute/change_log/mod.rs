@@ -6,7 +6,6 @@
 
 mod order;
 mod precedence;
-mod rewrite;
 mod spilled;
 
 use std::rc::Rc;
@@ -22,7 +21,6 @@ use planner::{Batch, Events, KeyChanges, RowEvent, Target};
 use types::{Action, Constraints, Mutation, row};
 
 pub(super) use self::order::EventOrder;
-pub(super) use self::rewrite::PlainCopy;
 use super::{Context, Row};
 use crate::{Failure, SessionState};
 
@@ -48,17 +46,9 @@ impl Context<'_> {
             self.note_unlogged(table, changes);
         }
         if !events.rows.is_empty() || events.arrivals > 0 {
-            Box::pin(self.log_rows(events)).await?;
+            Box::pin(self.log_in_order(events)).await?;
         }
         Ok(())
-    }
-
-    async fn log_rows(&self, events: Events) -> Result<(), Failure> {
-        if !self.txn().await.keeps_change_log() {
-            events.rows.iter().for_each(|it| self.leave_out(it));
-            return Ok(());
-        }
-        self.log_in_order(events).await
     }
 
     async fn log_event(&self, event: RowEvent, part: Part) -> Result<(), Failure> {
@@ -78,7 +68,7 @@ impl Context<'_> {
     pub(super) async fn describe_mutations(&self, target: &Target, batch: &mut Batch) -> Mutations {
         let (txn, table) = (self.txn().await, target.table.oid);
         let draft = &mut *self.session_state.draft.borrow_mut();
-        if !target.is_logged || !txn.keeps_change_log() || draft.leaves_unlogged(table) {
+        if !target.is_logged || draft.leaves_unlogged(table) {
             let frees = batch
                 .changes()
                 .next()
@@ -138,35 +128,18 @@ impl Context<'_> {
         table: &Rc<Table>,
         rows: &[Row],
     ) -> Result<(), Failure> {
-        if self.logs(table).await {
+        if self.session_state.logs(table, &self.run.catalog) {
             for new in rows {
-                self.log_row(table.oid, None, Some(new), Part::Whole)
-                    .await?;
+                let record = Record::Row {
+                    table: table.oid,
+                    old: None,
+                    new: Some(row::encode(new)),
+                    part: Part::Whole,
+                };
+                self.log(&record).await?;
             }
         }
         Ok(())
-    }
-
-    async fn logs(&self, table: &Rc<Table>) -> bool {
-        self.session_state
-            .logs(table, &self.run.catalog, &**self.txn().await)
-    }
-
-    async fn log_row(
-        &self,
-        table: Oid,
-        old: Option<&Row>,
-        new: Option<&Row>,
-        part: Part,
-    ) -> Result<(), Failure> {
-        let [old, new] = [old, new].map(|it| it.map(|it| row::encode(it)));
-        self.log(&Record::Row {
-            table,
-            old,
-            new,
-            part,
-        })
-        .await
     }
 
     async fn log(&self, record: &Record) -> Result<(), Failure> {
@@ -185,8 +158,8 @@ impl Context<'_> {
 
 impl SessionState {
     /// Whether what a definition does to this table's rows is to be logged. If not, that is noted.
-    fn logs(&self, table: &Rc<Table>, catalog: &Rc<Catalog>, txn: &Transaction) -> bool {
-        let is_logged = txn.keeps_change_log() && catalog.logs_changes_to(table);
+    fn logs(&self, table: &Rc<Table>, catalog: &Rc<Catalog>) -> bool {
+        let is_logged = catalog.logs_changes_to(table);
         if !is_logged {
             (self.draft.borrow_mut()).note_unlogged(table.oid, KeyChanges::default(), catalog);
         }
@@ -200,17 +173,15 @@ impl SessionState {
         txn: &mut Transaction,
     ) -> Result<(), Failure> {
         let (before, after) = (&settled.before, &settled.alteration.catalog);
-        if txn.keeps_change_log() {
-            let is_wanted = before.may_log_changes() || after.may_log_changes();
-            let unlogged = self.draft.borrow_mut().take_unannounced();
-            for record in unlogged {
-                txn.log_change(&record.encode()).await?;
-            }
-            let due = (self.draft.borrow_mut()).definitions_to_log(settled, is_wanted);
-            for oid in due {
-                let record = Record::definition(after, oid)?;
-                txn.log_change(&record.encode()).await?;
-            }
+        let is_wanted = before.may_log_changes() || after.may_log_changes();
+        let unlogged = self.draft.borrow_mut().take_unannounced();
+        for record in unlogged {
+            txn.log_change(&record.encode()).await?;
+        }
+        let due = (self.draft.borrow_mut()).definitions_to_log(settled, is_wanted);
+        for oid in due {
+            let record = Record::definition(after, oid)?;
+            txn.log_change(&record.encode()).await?;
         }
         Ok(())
     }
@@ -233,9 +204,7 @@ impl SessionState {
                 .table(it.oid)
                 .is_some_and(|old| old.id != it.id)
         };
-        let tables = tables
-            .filter(is_emptied)
-            .filter(|it| self.logs(it, after, txn));
+        let tables = tables.filter(is_emptied).filter(|it| self.logs(it, after));
         let tables = Vec::from_iter(tables.map(|it| it.oid));
         for table in &tables {
             let draft = &mut self.draft.borrow_mut();
@@ -260,7 +229,7 @@ pub(super) fn log_blind(
     batch: &mut Batch,
     blind: &mut Blind,
 ) -> Result<(), TxnError> {
-    if !target.is_logged || !blind.keeps_change_log() {
+    if !target.is_logged {
         return Ok(());
     }
     let inserts = std::mem::take(&mut batch.events.rows).into_iter();

@@ -126,15 +126,11 @@ impl EventOrder {
         ))
     }
 
-    pub(super) fn size_bytes(&self) -> usize {
-        self.bytes
-    }
-
-    pub(super) fn charge_to(&mut self, cx: &Context<'_>) -> Result<(), Failure> {
+    fn charge_to(&mut self, cx: &Context<'_>) -> Result<(), Failure> {
         Ok(cx.hold(&mut self.share, self.bytes)?)
     }
 
-    pub(super) fn keep(&mut self, event: RowEvent) {
+    fn keep(&mut self, event: RowEvent) {
         self.moves += usize::from(event.is_move());
         self.bytes += event.size_bytes();
         self.holders
@@ -144,7 +140,7 @@ impl EventOrder {
     }
 
     /// For when no event that is yet to come frees a key of those that wait.
-    pub(super) fn take_all(&mut self) -> Ordered {
+    fn take_all(&mut self) -> Ordered {
         let (numbers, mut precedence) =
             (Vec::from_iter(self.waiting.keys()), Precedence::default());
         let place = |number| numbers.partition_point(|it| *it < number) as u32;

@@ -2,6 +2,7 @@
 
 mod check_index;
 mod in_use;
+mod rewrite;
 mod validate;
 mod work;
 
@@ -55,9 +56,7 @@ impl Executor {
                 .await?;
         }
         let alteration = &mut settled.alteration;
-        self.work_on_rows(alteration, &settled.committed, session_state, author.txn)
-            .await?;
-        Box::pin(self.log_rewrites(alteration, &settled.committed, session_state, author.txn))
+        self.work_on_rows(alteration, session_state, author.txn)
             .await?;
         alteration.notices.drain(..).for_each(|it| sink.notice(it));
         alteration

@@ -1,12 +1,11 @@
-//! Pads, rewrites, fills and indexes a table that nobody else can be writing.
+//! Pads, fills and indexes a table that nobody else can be writing.
 
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use base::{Key, TableId};
+use base::Key;
 use binder::Inference;
-use binder::definition::{Alteration, Plain, Work};
+use binder::definition::{Alteration, Work};
 use catalog::{Catalog, Index, IndexState, Object, Oid, Relation, Sequence, Source, Table};
 use catalog_store::{TableRows, duplicate_in};
 use coordinator::{Change, Reader, Transaction, TxnError};
@@ -14,7 +13,6 @@ use parser::ast::{Query, Statement};
 use planner::{PlanContext, Root, Target};
 use types::{Expr, SqlError, SqlState, key};
 
-use crate::execute::change_log::PlainCopy;
 use crate::execute::{Context, Executor, Row, Run, Stream};
 use crate::{Failure, SessionState};
 
@@ -25,7 +23,6 @@ impl Executor {
     pub(super) async fn work_on_rows(
         &self,
         alteration: &mut Alteration,
-        committed: &Catalog,
         session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<(), Failure> {
@@ -35,7 +32,7 @@ impl Executor {
             let run = Run::for_upkeep(PlanContext::new(&alteration.catalog), txn);
             txn.end_peek();
             let cx = Context::new(self, session_state, &run, txn);
-            if let Some(padded) = cx.work(work, committed, alteration).await? {
+            if let Some(padded) = cx.work(work, alteration).await? {
                 if let Object::Sequence(carried) = &padded {
                     self.store_origin(carried, true, txn).await?;
                 }
@@ -105,7 +102,6 @@ impl Context<'_> {
     async fn work(
         &self,
         work: Work,
-        committed: &Catalog,
         alteration: &mut Alteration,
     ) -> Result<Option<Object>, Failure> {
         let (catalog, reader) = (&self.run.catalog, &self.run.reader);
@@ -125,16 +121,12 @@ impl Context<'_> {
                 table,
                 values,
                 kept,
-                plain,
-                scratch,
             } => {
                 let mut to = Table::clone(table_in(catalog, table));
                 (kept.into_iter()).for_each(|it| to.columns[it].source = Source::Null);
-                let earlier = [committed.table(table).unwrap_or(&from), &from];
-                let used = self
-                    .rewrite(earlier, to, (&values, &plain), scratch)
-                    .await?;
-                alteration.discarded.extend(used);
+                alteration
+                    .warnings
+                    .extend(self.rewrite(&from, to, &values).await?);
             }
             Work::NotNull { table, column } => {
                 self.validate_not_null(table_in(catalog, table), column)
@@ -167,50 +159,22 @@ impl Context<'_> {
         Ok(None)
     }
 
-    /// `first` is the table as it was before the transaction. Returns `scratch`, if that has been used.
-    async fn rewrite(
+    pub(super) async fn store_rows(
         &self,
-        [first, from]: [&Rc<Table>; 2],
-        mut to: Table,
-        (values, plain): (&[Expr], &BTreeMap<usize, Plain>),
-        scratch: Option<TableId>,
-    ) -> Result<Option<TableId>, Failure> {
-        // Old rows need not meet a rule that has never been validated.
-        let unvalidated = |name: &str| to.constraint_named(name).is_some_and(|it| !it.is_validated);
-        let mut rules = to.row_rules.clone();
-        rules.checks.retain(|check| !unvalidated(&check.name));
-        to.row_rules = rules;
-        let (to, mut rows) = (Rc::new(to), TableRows::any(&self.run.reader, from, None));
-        let mut copy = PlainCopy::open(self, [first, from, &to], (values, plain), scratch).await?;
-        while let Some(old) = rows.next().await? {
-            let new = self.evaluate(values, &old, &[]).await?;
-            let Some(copy) = &mut copy else {
-                self.store_rows(&to, new).await?;
-                continue;
-            };
-            let keys = self.store_rows(&to, new.clone()).await?;
-            self.insert_all(&to, copy.convert(&old, &new, &keys).await?)
-                .await?;
-        }
-        Ok(copy.map(PlainCopy::close).and(scratch))
-    }
-
-    /// Returns their keys.
-    async fn store_rows(&self, table: &Rc<Table>, rows: Vec<Row>) -> Result<Vec<Key>, Failure> {
+        table: &Rc<Table>,
+        rows: Vec<Row>,
+    ) -> Result<(), Failure> {
         let (target, mut changes) = (Target::unrelated(table, &self.run.catalog), Vec::new());
-        let mut keys = Vec::with_capacity(rows.len());
         for values in rows {
             let row = self.admit(&target, values, &[]).await?;
             changes.extend(row.oversize_mark());
-            keys.push(row.key.clone());
             changes.push((row.key, Change::Insert(row.encoded)));
             for index in &table.indexes {
                 changes.extend(self.entries_of(table, index, &row.values)?);
             }
             self.breathe(1);
         }
-        self.insert_all(table, changes).await?;
-        Ok(keys)
+        self.insert_all(table, changes).await
     }
 
     /// Returns the index's table, if the index is left unreadable.

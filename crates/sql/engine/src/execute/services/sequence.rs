@@ -26,6 +26,8 @@ pub struct Sequences {
     /// Numbers that were drawn ahead, under this definition. They are void once the epoch has leapt,
     /// since a recovery may have taken the counter back to before them.
     cached: HashMap<Oid, (Rc<Sequence>, CatalogEpoch, Run)>,
+    /// How often the session has drawn from a sequence, or set one.
+    uses: u64,
 }
 
 impl Sequences {
@@ -33,6 +35,11 @@ impl Sequences {
     pub(super) fn note(&mut self, sequence: Oid, current: i64, last: Option<Oid>) {
         self.current.insert(sequence, current);
         self.last = last;
+        self.uses += 1;
+    }
+
+    pub fn uses(&self) -> u64 {
+        self.uses
     }
 }
 

@@ -1,6 +1,6 @@
 # A portal shows commits that followed its `Bind`
 
-Status: mended for queries that only read
+Status: mended
 
 **Found by** a developer, while trying [the fix for cursors](unread-cursor-shows-later-commits.md) with asyncpg. 0.4.0 has it too.
 
@@ -31,3 +31,13 @@ In 100 asyncpg stories beside PostgreSQL 15, three such conflicts were the only 
 **What a tester found of its cost.** Such a portal counts as an open cursor even after its last row, so a later `MERGE` can get a needless `40001`, as it did in 0.4.0. A `Bind` and `Flush` outside a block begin one, so a `VACUUM` before the `Sync` gets `25001`.
 A portal that is bound just before a `BEGIN` in its batch is not opened, and still shows later commits.
 If a view is given `FOR UPDATE` after its query was parsed, the `Bind` takes those locks.
+
+## The rest, in 0.5.0
+
+The first fix kept two mechanisms: opening at the `Bind` for queries that only read, and starting all other waiting portals before the next statement. Each left holes: locks, volatile routines, `set_config`, and a `Bind` just before its `BEGIN`.
+
+Both are now one rule. **A `Bind` opens its query, unless the next message that runs anything is its own `Execute`** (`must_open_at_bind`). A query that writes in `WITH` still runs at its `Execute`. `only_reads`, `start_other_queries` and `unstarted_queries_but` are deleted.
+
+**Cost.** At READ COMMITTED, a waiting `FOR UPDATE` portal takes its locks at its `Bind`, as `DECLARE` does. A client that waits after each `Bind` may see a `40001` that was retried unseen. The test of a portal that is never executed no longer demands that it lock nothing.
+
+**A wrong guess.** The rule was expected to cost only those locks. But a locking cursor with a `LIMIT` was read whole as it opened, select list and all, so `SELECT pay(id) ... LIMIT 3 FOR UPDATE` would have paid though it was never executed. Only what lies below the select list is now read ahead (`Stream::read_ahead`), for `DECLARE` too.

@@ -77,5 +77,5 @@ def a_portal_shows_no_commit_that_followed_its_bind(db: Database) -> None:
 
 
 @case("promise")
-def nor_does_a_locking_portal_show_a_new_row(db: Database) -> None:
+def a_locking_portal_shows_no_row_that_followed_its_bind(db: Database) -> None:
     execute_after_a_commit(db, b"SELECT n FROM t ORDER BY n FOR UPDATE", "INSERT INTO t VALUES (5)")

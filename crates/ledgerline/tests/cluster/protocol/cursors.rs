@@ -171,10 +171,45 @@ fn a_portal_shows_no_commit_that_followed_its_bind() {
     assert_eq!(replies, "(6), SELECT 1, idle");
 }
 
+/// A row is committed between each portal's Bind and its Execute, and the portal must not give it.
 #[test]
-fn a_portal_that_is_never_executed_has_no_effect() {
+fn a_portal_that_locks_or_has_effects_reads_as_of_its_bind() {
     let server = Server::shared();
-    let (mut client, mut rival) = (server.with_accounts("unrun"), server.connect());
+    let (mut client, mut rival) = (server.connect(), server.connect());
+    rival.run("CREATE TABLE bound_locking AS SELECT 0 n");
+    rival.run("CREATE FUNCTION bound_same(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'");
+    let queries = [
+        "SELECT n FROM bound_locking",
+        "SELECT n FROM bound_locking ORDER BY n FOR UPDATE",
+        "SELECT bound_same(n) FROM bound_locking",
+        "SELECT n FROM bound_locking WHERE set_config('lock_timeout', '9s', true) = '9s'",
+    ];
+    for level in ["", "read committed", "repeatable read"] {
+        if !level.is_empty() {
+            client.run(&format!("SET default_transaction_isolation = '{level}'"));
+        }
+        for (query, is_bound_before_begin) in queries.iter().flat_map(|it| [(it, false), (it, true)]) {
+            if !is_bound_before_begin {
+                client.run("BEGIN");
+            }
+            client.parse("", query).bind("p", "", &[]);
+            if is_bound_before_begin {
+                client.parse("", "BEGIN").bind("", "", &[]).execute("", 0);
+            }
+            client.sync().replies();
+            rival.run("INSERT INTO bound_locking VALUES (5)");
+            let replies = client.execute("p", 0).sync().replies();
+            assert_eq!(replies, "(0), SELECT 1, in block", "{level}: {query}");
+            client.run("COMMIT");
+            rival.run("DELETE FROM bound_locking WHERE n = 5");
+        }
+    }
+}
+
+#[test]
+fn a_portal_that_is_never_executed_calls_no_function() {
+    let server = Server::shared();
+    let mut client = server.with_accounts("unrun");
     client.run("CREATE SEQUENCE unrun_ids");
     for query in [
         "SELECT nextval('unrun_ids') FROM unrun",
@@ -182,7 +217,6 @@ fn a_portal_that_is_never_executed_has_no_effect() {
     ] {
         client.run("BEGIN ISOLATION LEVEL READ COMMITTED");
         client.parse("", query).bind("p", "", &[]).sync().replies();
-        rival.run("SELECT FROM unrun FOR UPDATE NOWAIT");
         client.run("COMMIT");
     }
     let first = client.query("SELECT nextval('unrun_ids')");

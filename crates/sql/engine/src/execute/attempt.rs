@@ -55,17 +55,18 @@ pub(super) fn locks_when_opened(plan_context: &PlanContext, txn: &Transaction) -
 
 impl Executor {
     /// At READ COMMITTED a cursor cannot be retried once it has given rows, so it locks all of them
-    /// as it is opened. None can be stale after that. Returns whether it must be read whole instead.
-    pub(super) async fn lock_when_opened(
+    /// as it is opened. None can be stale after that. Returns the part of `query` that must be read
+    /// whole instead, if there is one. Only projections lie above that.
+    pub(super) async fn lock_when_opened<'q>(
         &self,
-        (plan, mut query): (&Plan, &Node),
+        (plan, mut query): (&Plan, &'q Node),
         new_run: &impl Fn(&Transaction) -> Run,
         session_state: &SessionState,
         txn: &mut Transaction,
-    ) -> Result<bool, Failure> {
+    ) -> Result<Option<&'q Node>, Failure> {
         let plan_context = &plan.plan_context;
         if plan_context.has_writes() || !locks_when_opened(plan_context, txn) {
-            return Ok(plan_context.has_writes());
+            return Ok(plan_context.has_writes().then_some(query));
         }
         txn.statement().inspect(|it| it.keep_to_snapshot());
         // What is computed from the rows is computed once, when they are fetched.
@@ -80,7 +81,7 @@ impl Executor {
         // A second pass might stop at other rows, and would call volatile functions again.
         let is_limited = matches!(&query.operator, Operator::Limit(it) if it.count.is_some());
         if is_limited || plan_context.calls_volatile(query) {
-            return Ok(true);
+            return Ok(Some(query));
         }
         let run = new_run(txn);
         let (cx, mut rows) = (
@@ -88,7 +89,7 @@ impl Executor {
             Stream::open(query, &run.parameters),
         );
         while !base::planted!("lock-a-cursors-rows-late") && rows.next(&cx).await?.is_some() {}
-        Ok(false)
+        Ok(None)
     }
 }
 

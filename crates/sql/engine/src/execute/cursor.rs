@@ -227,7 +227,7 @@ impl Executor {
         session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<Reading, Failure> {
-        let is_read_whole = self
+        let read_whole = self
             .lock_when_opened((plan, query), &new_run, session_state, txn)
             .await?;
         let mut run = new_run(txn);
@@ -243,8 +243,15 @@ impl Executor {
             permit: plan.permit.clone(),
             run,
         };
-        if is_read_whole {
-            self.read_to_end(&mut reading, session_state, txn).await?;
+        match read_whole {
+            Some(part) if part.identity() == query.identity() => {
+                self.read_to_end(&mut reading, session_state, txn).await?;
+            }
+            Some(part) => {
+                let (cx, rows) = (Context::new(self, session_state, &reading.run, txn), &mut reading.rows);
+                rows.stream.read_ahead(&cx, part, &mut rows.share).await?;
+            }
+            None => {}
         }
         Ok(reading)
     }

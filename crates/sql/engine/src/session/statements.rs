@@ -17,7 +17,7 @@ use crate::{Charge, Description, Failure, Prepared, ResultColumn};
 use binder::{Preparation, TimeLiterals};
 use catalog::Namespace;
 use parser::ast::{Execute, Prepare, Statement};
-use planner::{Plan, Root};
+use planner::Plan;
 
 /// The most statements that a session may keep under names. One more is refused with 54000.
 const MAX_NAMED: usize = 10_000;
@@ -31,8 +31,6 @@ pub struct Described {
     /// `None` if the text was empty.
     pub prepared: Option<Rc<Prepared>>,
     pub description: Rc<Description>,
-    /// Whether it was a query that takes no locks, calls no volatile routine and sets no style, when it was prepared.
-    pub only_reads: bool,
     /// That of its name and its text.
     size_bytes: usize,
     /// For its name. The statement has a charge of its own, since sessions share it.
@@ -135,7 +133,6 @@ impl Session {
             charge.set(NAMED_ENTRY_BYTES + name.len());
         }
         let statement = Described {
-            only_reads: plan.as_deref().is_some_and(only_reads),
             prepared,
             description,
             size_bytes,
@@ -169,18 +166,16 @@ impl Session {
             return Err(Unexpected);
         };
         Unexpected::unless(Templated::may_have(prepared))?;
-        let (description, only_reads) = match prepared.statement() {
-            Statement::Session(it) => (describe_unbound(declared, control::columns(it)?), false),
+        let description = match prepared.statement() {
+            Statement::Session(it) => describe_unbound(declared, control::columns(it)?),
             _ => {
                 let plan = (self.engine).ready_plan(prepared, &self.session_state, txn.epoch);
-                let plan = plan.ok_or(Unexpected)?;
-                (plan.description.clone(), only_reads(&plan))
+                plan.ok_or(Unexpected)?.description.clone()
             }
         };
         Ok(Rc::new(Described {
             prepared: Some(prepared.clone()),
             description,
-            only_reads,
             size_bytes: text.len(),
             charge: Charge::default(),
         }))
@@ -309,7 +304,6 @@ impl Session {
                 columns: self.columns_of(execute),
                 ..Description::clone(&statement.description)
             }),
-            only_reads: false,
             size_bytes: statement.size_bytes,
             charge: Charge::default(),
         }))
@@ -397,13 +391,6 @@ impl Session {
         self.guess = Guess::Made(epoch);
         Some(plan)
     }
-}
-
-fn only_reads(plan: &Plan) -> bool {
-    let context = &plan.plan_context;
-    let locks = context.takes_rows || context.takes_explicit_locks;
-    let has_effects = context.has_writes() || context.reentry.has_effects || context.may_restyle;
-    matches!(plan.root, Root::Query(_)) && !locks && !has_effects
 }
 
 /// The description of a statement that the binder never sees.

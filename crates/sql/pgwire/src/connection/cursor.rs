@@ -13,7 +13,10 @@ use super::answer::{Answer, Rows};
 use super::portal::{Portal, Stage};
 use super::statement::{Call, interruptible, interruptible_past, interruption};
 use crate::error::Error;
-use crate::wire::{Bare, Formats};
+use crate::wire::{Bare, Formats, NextAction};
+
+/// How many later batches a Bind looks through for its Execute.
+const MAX_FLUSHES_BEFORE_EXECUTE: usize = 4;
 
 impl Connection<'_> {
     pub(super) async fn declare(
@@ -98,7 +101,6 @@ impl Connection<'_> {
             engine::Charge::default(),
         );
         self.session.refuse_if_failed()?;
-        self.start_other_queries(Some(name)).await?;
         let stage = self.progress.portals.cursor(name)?.stage.clone();
         let count = match unstarted_query(&stage) {
             Some(call) => {
@@ -121,22 +123,30 @@ impl Connection<'_> {
         Ok(())
     }
 
-    /// Whether the client may hear that this portal is bound, and only then send its Execute.
-    pub(super) fn is_left_waiting(&mut self, name: &str) -> bool {
-        let batch = &self.progress.batch;
-        if batch.executes(name) {
-            return false;
+    /// Whether the query that has just been bound as this portal must be opened now, so that it reads as
+    /// of its Bind. The usual one need not be: its own Execute has arrived, and nothing runs before that.
+    pub(super) fn must_open_at_bind(&mut self, name: &str) -> bool {
+        let mut next = self.progress.batch.next_action(name);
+        // Some drivers send a Flush after each message, and do not wait on it.
+        for batches_ahead in 0..MAX_FLUSHES_BEFORE_EXECUTE {
+            if next.is_none()
+                && let Some(batch) = self.input.peek_batch(batches_ahead)
+            {
+                next = batch.next_action(name);
+            } else {
+                break;
+            }
         }
-        match batch.tags().last() {
+        match next {
+            Some(NextAction::OwnExecute) => false,
             // An implicit transaction ends there, and its portals with it.
-            Some(b'S' | b'Q') => self.session.block() == Block::Explicit,
-            // Some drivers send a Flush after each message, and do not wait on it.
-            _ => !(self.input.peek_batch(0)).is_some_and(|next| next.executes(name)),
+            Some(NextAction::Sync) => self.session.block() == Block::Explicit,
+            Some(NextAction::Other) | None => true,
         }
     }
 
-    /// Makes a cursor of a query's portal, so that it shows no commit that follows its Bind.
-    pub(super) async fn start_at_bind(&mut self, name: &str) -> Result<(), Error> {
+    /// Makes a cursor of a query's portal, so that it shows no write that follows its Bind.
+    pub(super) async fn open_at_bind(&mut self, name: &str) -> Result<(), Error> {
         let stage = self.progress.portals.get(name)?.stage.clone();
         let Some(call) = unstarted_query(&stage) else {
             return Ok(());
@@ -148,16 +158,6 @@ impl Connection<'_> {
         Ok(())
     }
 
-    /// A portal must show no write that comes after its Bind. Most Binds take no snapshot, so each query
-    /// that is waiting is started first, and is then shielded as a cursor. `running` is the portal of
-    /// what is about to run. Even a query or a fetch may write, by a function.
-    pub(super) async fn start_other_queries(&mut self, running: Option<&str>) -> Result<(), Error> {
-        for name in self.progress.portals.unstarted_queries_but(running) {
-            Box::pin(self.cursor(&name)).await?;
-        }
-        Ok(())
-    }
-
     /// The portal's query, which is started if it has not been.
     async fn cursor(&mut self, name: &str) -> Result<Rc<Cursor>, Error> {
         self.session.refuse_if_failed()?;
@@ -166,9 +166,6 @@ impl Connection<'_> {
             return Ok(cursor);
         }
         if let Some(call) = unstarted_query(&stage) {
-            if call.prepared.statement().writes().is_some() {
-                self.start_other_queries(Some(name)).await?;
-            }
             let cursor = self.open(call).await?;
             (self.progress.portals).advance(name, Stage::Open(cursor.clone()));
             return Ok(cursor);

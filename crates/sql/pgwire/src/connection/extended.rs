@@ -72,8 +72,8 @@ impl Connection<'_> {
             self.progress.portals.close(bind.portal);
             return Err(self.session.note_refusal(&statement, error).into());
         }
-        if statement.only_reads && self.is_left_waiting(bind.portal) {
-            Box::pin(self.start_at_bind(bind.portal)).await?;
+        if is_query_without_writes(&statement) && self.must_open_at_bind(bind.portal) {
+            Box::pin(self.open_at_bind(bind.portal)).await?;
         }
         self.output.replies.bare(Bare::BindComplete);
         Ok(())
@@ -113,7 +113,7 @@ impl Connection<'_> {
                     parameters: &parameters,
                 };
                 let mut rows = self.rows_of_portal(&formats, row_limit);
-                let tag = self.run(Some(name), call, &mut rows).await?;
+                let tag = self.run(call, &mut rows).await?;
                 match rows.into_held() {
                     Some(held) => (statement, Bytes::from(held.bytes), tag, true),
                     None => (statement, Bytes::new(), tag, false),
@@ -195,6 +195,12 @@ impl Connection<'_> {
         }
         self.output.replies.bare(Bare::CloseComplete);
     }
+}
+
+/// A query that writes in `WITH` runs at its Execute, like any other write.
+fn is_query_without_writes(statement: &Described) -> bool {
+    let statement = statement.prepared.as_deref().map(Prepared::statement);
+    statement.is_some_and(|it| matches!(it, Statement::Select(_)) && it.writes().is_none())
 }
 
 /// A write runs to its end however few of its rows are wanted, but a query need not.

@@ -127,20 +127,6 @@ impl Portals {
         })
     }
 
-    /// The names of the queries that have been bound, write nothing, and have yet to be started.
-    pub fn unstarted_queries_but(&self, running: Option<&str>) -> Vec<Rc<str>> {
-        let is_unstarted = |portal: &Portal| match &portal.stage {
-            Stage::Ready(statement, _) => (statement.prepared.as_ref().map(|it| it.statement()))
-                .is_some_and(|it| matches!(it, Statement::Select(_)) && it.writes().is_none()),
-            Stage::Open(_) | Stage::Ran { .. } => false,
-        };
-        let named = self.named.iter().map(|(name, it)| (&**name, it));
-        (named.chain(self.unnamed.iter().map(|it| ("", it))))
-            .filter(|(name, it)| Some(*name) != running && is_unstarted(it))
-            .map(|(name, _)| name.into())
-            .collect()
-    }
-
     /// Moves a portal on, unless its own statement has closed it by ending the transaction.
     pub fn advance(&mut self, name: &str, stage: Stage) {
         let advance = |portal: Option<&mut Portal>| {

@@ -64,7 +64,6 @@ impl Connection<'_> {
         };
         let tag = self
             .run(
-                None,
                 call,
                 &mut Rows::undescribed(&Formats::default(), self.session.output_style()),
             )

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use base::Host;
 use engine::ast::{
-    CopyOption, CursorStatement, Discard, Execute, Prepare, Sequel, SessionStatement, Statement,
+    CopyOption, Discard, Execute, Prepare, Sequel, SessionStatement, Statement,
 };
 use engine::{Block, CommandTag, Failure, Origin, Prepared, Session, Severity};
 use futures_lite::future::or;
@@ -33,7 +33,6 @@ impl Connection<'_> {
     /// Sends all that the statement has to say, but for its tag.
     pub(super) async fn run(
         &mut self,
-        portal: Option<&str>,
         call: Call<'_>,
         rows: &mut Rows<'_>,
     ) -> Result<CommandTag, Error> {
@@ -43,9 +42,6 @@ impl Connection<'_> {
         let statement = call.prepared.statement();
         if !matches!(statement, Statement::Session(_) | Statement::Cursor(_)) {
             self.take_turn().await?;
-        }
-        if may_write(statement) {
-            self.start_other_queries(portal).await?;
         }
         self.adopt_cursor(statement)?;
         rows.is_of_a_utility |= matches!(statement, Statement::Cursor(_) | Statement::Execute(_));
@@ -57,7 +53,7 @@ impl Connection<'_> {
             Statement::Cursor(statement) => Box::pin(self.use_cursor(statement, rows)).await,
             Statement::Prepare(prepare) => Box::pin(self.prepare_by_sql(prepare)).await,
             Statement::Execute(execute) => {
-                Box::pin(self.execute_by_sql(portal, execute, call.origin, rows)).await
+                Box::pin(self.execute_by_sql(execute, call.origin, rows)).await
             }
             Statement::CopyIn(copy) => Box::pin(self.copy_in(call.prepared, &copy.options)).await,
             Statement::CopyOut(copy) => Box::pin(self.copy_out(call, &copy.options)).await,
@@ -171,7 +167,6 @@ impl Connection<'_> {
 
     async fn execute_by_sql(
         &mut self,
-        portal: Option<&str>,
         execute: &Execute,
         origin: Origin<'_>,
         rows: &mut Rows<'_>,
@@ -195,7 +190,7 @@ impl Connection<'_> {
             origin: Origin::Bound(&statement.description),
             parameters: &parameters,
         };
-        self.run(portal, call, rows).await
+        self.run(call, rows).await
     }
 
     async fn run_on_data(
@@ -267,16 +262,6 @@ impl Connection<'_> {
         encoder.finish(&mut self.output.replies)?;
         Ok(tag)
     }
-}
-
-/// By itself, or by a function or a trigger.
-fn may_write(statement: &Statement) -> bool {
-    use CursorStatement::{Close, CloseAll};
-    use Statement::{Analyze, Cursor, Prepare, Session, Vacuum};
-    !matches!(
-        statement,
-        Session(_) | Prepare(_) | Vacuum(_) | Analyze(_) | Cursor(Close(_) | CloseAll)
-    )
 }
 
 fn changes_rows(statement: &Statement) -> bool {

@@ -54,6 +54,15 @@ pub struct Batch {
     frames: Bytes,
 }
 
+/// What a client does next, once it has bound a portal.
+pub enum NextAction {
+    /// It executes that portal.
+    OwnExecute,
+    Sync,
+    /// It sends something else that may read or write.
+    Other,
+}
+
 impl Batch {
     pub fn is_empty(&self) -> bool {
         self.frames.is_empty()
@@ -77,10 +86,16 @@ impl Batch {
         self.messages().map(|(tag, _)| tag)
     }
 
-    /// Whether one of those is an Execute of this portal.
-    pub fn executes(&self, portal: &str) -> bool {
+    /// The first of those that runs a statement or may end a transaction, as it concerns `portal`.
+    pub fn next_action(&self, portal: &str) -> Option<NextAction> {
         let is_named = |body: &[u8]| matches!(body.strip_prefix(portal.as_bytes()), Some([0, ..]));
-        (self.messages()).any(|(tag, body)| tag == b'E' && is_named(body))
+        self.messages().find_map(|(tag, body)| match tag {
+            b'P' | b'D' | b'C' | b'H' => None,
+            b'E' if is_named(body) => Some(NextAction::OwnExecute),
+            b'S' => Some(NextAction::Sync),
+            // Another Bind counts, since it may open its own query.
+            _ => Some(NextAction::Other),
+        })
     }
 
     fn messages(&self) -> impl Iterator<Item = (u8, &[u8])> {

@@ -6,7 +6,7 @@ mod request;
 
 use types::{SqlError, SqlState};
 
-pub use frame::{Batch, Frame, Framer, MAX_SMALL_FRAME_BYTES};
+pub use frame::{Batch, Frame, Framer, MAX_SMALL_FRAME_BYTES, NextAction};
 pub use reply::{Bare, Direction, Replies, put_fields, split_messages};
 pub use request::{Bind, Fields, Formats, Parse, Request, Target};
 

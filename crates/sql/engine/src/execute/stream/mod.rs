@@ -35,7 +35,7 @@ pub use gathered::Finished;
 pub use join::Pair;
 pub use probe::Probed;
 
-use super::memory::{Gauge, MemoryReservation};
+use super::memory::{Gauge, MemoryReservation, Share};
 use super::{Context, Parameters, Row};
 use crate::Failure;
 
@@ -71,6 +71,11 @@ trait Source {
 
     fn is_tee(&self) -> bool {
         false
+    }
+
+    /// Its input, if it is a projection.
+    fn projected(&mut self) -> Option<&mut Stream> {
+        None
     }
 }
 
@@ -172,6 +177,26 @@ impl Stream {
             all.extend(rows);
         }
         Ok((all, reservation))
+    }
+
+    /// Reads all the rows of `part` now, and keeps them under `share`. The projections that lie above
+    /// it are still worked out only as their rows are taken.
+    pub async fn read_ahead(&mut self, cx: &Context<'_>, part: &Node, share: &mut Share) -> Result<(), Failure> {
+        let mut stream = self;
+        while stream.node.identity() != part.identity() {
+            stream = (stream.running(cx).and_then(Source::projected)).expect("only projections lie above it");
+        }
+        let (mut all, mut bytes) = (Vec::new(), 0);
+        while let Some(rows) = stream.next(cx).await? {
+            bytes += rows.iter().map(|it| types::row::held_bytes(it)).sum::<usize>();
+            all.extend(rows);
+            cx.hold(share, bytes)?;
+        }
+        stream.put_back(cx, all);
+        if let Some(total) = &cx.run.kept.ahead_bytes {
+            stream.gauge = Gauge::new(total, bytes);
+        }
+        Ok(())
     }
 
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {

@@ -137,6 +137,10 @@ impl Source for Projecting {
         self.input.bound = Some(rows);
     }
 
+    fn projected(&mut self) -> Option<&mut Stream> {
+        Some(&mut self.input)
+    }
+
     fn fork(&mut self) -> Option<Box<dyn Source>> {
         Some(Box::new(Self {
             project: self.project.clone(),

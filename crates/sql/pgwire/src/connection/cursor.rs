@@ -5,13 +5,14 @@
 use std::rc::Rc;
 
 use engine::ast::{CursorStatement, Motion, Statement};
-use engine::{Block, CommandTag, Cursor, Origin};
+use engine::{Block, CommandTag, Cursor};
 use types::{SqlError, SqlState};
 
 use super::Connection;
 use super::answer::{Answer, Rows};
 use super::portal::{Portal, Stage};
-use super::statement::{Call, interruptible, interruptible_past, interruption};
+use super::decode::Call;
+use super::statement::{interruptible, interruptible_past, interruption};
 use crate::error::Error;
 use crate::wire::{Bare, Formats, NextAction};
 
@@ -220,13 +221,8 @@ impl Connection<'_> {
 }
 
 fn unstarted_query(stage: &Stage) -> Option<Call<'_>> {
-    let Stage::Ready(statement, parameters) = stage else {
+    let Stage::Ready(bound) = stage else {
         return None;
     };
-    let prepared = statement.prepared.as_deref()?;
-    matches!(prepared.statement(), Statement::Select(_)).then_some(Call {
-        prepared,
-        origin: Origin::Bound(&statement.description),
-        parameters,
-    })
+    bound.call().filter(|it| matches!(it.prepared.statement(), Statement::Select(_)))
 }

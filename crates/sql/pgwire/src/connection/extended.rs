@@ -1,31 +1,25 @@
 //! The extended protocol: Parse, Bind, Describe, Execute and Close.
 
-use std::iter::repeat_n;
 use std::pin::pin;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use catalog::Oid;
 use engine::ast::Statement;
-use engine::{Charge, CommandTag, Described, Origin, Prepared, ResultColumn};
-use types::time::Style;
-use types::{SqlError, SqlState, Type, Value};
+use engine::{Charge, CommandTag, Described, Prepared};
+use types::{SqlError, SqlState};
 
 use super::Connection;
 use super::answer::Rows;
+use super::decode::{BoundStatement, declared_types, describe_rows, reading_bytes};
 use super::portal::{Portal, Stage};
-use super::statement::{Call, contained, interruptible, interruption};
+use super::statement::{contained, interruptible, interruption};
 use crate::encoding::Conversion;
 use crate::error::Error;
 use crate::socket::chargeable;
-use crate::wire::{Bare, Bind, Formats, Parse, Replies, Target, split_messages, violation};
-
-const UNKNOWN_OID: u32 = 705;
+use crate::wire::{Bare, Bind, Formats, Parse, Target, split_messages};
 
 impl Connection<'_> {
     pub(super) async fn parse(&mut self, parse: &Parse<'_>) -> Result<(), Error> {
-        let declared = parse.parameter_oids.iter().map(|&oid| declared_type(oid));
-        let declared = declared.collect::<Result<Vec<_>, _>>()?;
+        let declared = declared_types(parse)?;
         let timeout = self.time_left();
         let stop = interruption(&self.service.host, &self.seat, timeout);
         {
@@ -54,15 +48,12 @@ impl Connection<'_> {
             Box::pin(room.await_room(&self.service.host, bytes)).await?;
         }
         let conversion = Conversion::From(self.output.replies.encoding);
-        let reading = async { read_parameters(&bind, &statement.description, &style, conversion) };
-        let parameters = contained(&self.service.host, reading).await?;
-        let formats = bind.result_formats;
-        if let Some(columns) = self.progress.portals.columns_of(&statement) {
-            formats.check_count(columns.len(), "columns")?;
-        }
+        let columns = self.progress.portals.columns_of(&statement);
+        let decoding = async { BoundStatement::decode(&bind, &statement, columns, &style, conversion) };
+        let bound = contained(&self.service.host, decoding).await?;
         let portal = Portal {
-            formats,
-            stage: Stage::Ready(statement.clone(), parameters),
+            formats: bind.result_formats,
+            stage: Stage::Ready(bound),
             opened_after: self.session.last_savepoint(),
         };
         (self.progress.portals.open(bind.portal, portal))
@@ -102,21 +93,16 @@ impl Connection<'_> {
         self.adopt(name)?;
         let Portal { formats, stage, .. } = self.progress.portals.get(name)?.clone();
         let (statement, rows, tag, is_suspended) = match stage {
-            Stage::Ready(statement, parameters) if !is_read_in_part(&statement, row_limit) => {
-                let Some(prepared) = &statement.prepared else {
+            Stage::Ready(bound) if !is_read_in_part(&bound.statement, row_limit) => {
+                let Some(call) = bound.call() else {
                     self.output.replies.bare(Bare::EmptyQuery);
                     return Ok(());
-                };
-                let call = Call {
-                    prepared,
-                    origin: Origin::Bound(&statement.description),
-                    parameters: &parameters,
                 };
                 let mut rows = self.rows_of_portal(&formats, row_limit);
                 let tag = self.run(call, &mut rows).await?;
                 match rows.into_held() {
-                    Some(held) => (statement, Bytes::from(held.bytes), tag, true),
-                    None => (statement, Bytes::new(), tag, false),
+                    Some(held) => (bound.statement, Bytes::from(held.bytes), tag, true),
+                    None => (bound.statement, Bytes::new(), tag, false),
                 }
             }
             Stage::Ready(..) | Stage::Open(_) => {
@@ -207,73 +193,6 @@ fn is_query_without_writes(statement: &Described) -> bool {
 fn is_read_in_part(statement: &Described, row_limit: usize) -> bool {
     let is_query = |prepared: &Prepared| matches!(prepared.statement(), Statement::Select(_));
     row_limit < usize::MAX && statement.prepared.as_deref().is_some_and(is_query)
-}
-
-pub(super) fn declared_type(oid: u32) -> Result<Option<Type>, SqlError> {
-    match oid {
-        0 | UNKNOWN_OID => Ok(None),
-        _ => Oid(oid)
-            .as_type()
-            .map(Some)
-            .ok_or_else(|| SqlError::unsupported(format_args!("the type with OID {oid}"))),
-    }
-}
-
-/// The most memory that reading the parameters can take. An element of an array or of a document may
-/// be sent in two bytes.
-fn reading_bytes(bind: &Bind<'_>, types: &[Type]) -> usize {
-    let cost = |(ty, bytes): (&Type, &Option<&[u8]>)| {
-        let has_elements = ty.scalar() != *ty || *ty == Type::Jsonb;
-        bytes.map_or(0, <[u8]>::len)
-            * if has_elements {
-                size_of::<Value>() / 2
-            } else {
-                1
-            }
-    };
-    types.iter().zip(&bind.parameters).map(cost).sum()
-}
-
-pub(super) fn read_parameters(
-    bind: &Bind<'_>,
-    description: &engine::Description,
-    style: &Style,
-    conversion: Conversion,
-) -> Result<Arc<[Value]>, SqlError> {
-    let types = &description.parameters;
-    let (given, needed) = (bind.parameters.len(), types.len());
-    bind.parameter_formats.check_count(given, "parameters")?;
-    if given != needed {
-        return Err(violation(format!(
-            "bind message supplies {given} parameters, but statement \"{}\" requires {needed}",
-            bind.statement
-        )));
-    }
-    if needed == 0 {
-        return Ok(Arc::default());
-    }
-    // Filled in place, which takes one allocation where collecting results would take several.
-    let mut parameters: Arc<[Value]> = repeat_n(Value::Null, needed).collect();
-    for (index, value) in Arc::make_mut(&mut parameters).iter_mut().enumerate() {
-        if let Some(bytes) = bind.parameters[index] {
-            let (ty, format) = (types[index], bind.parameter_formats.of(index));
-            *value = (conversion.value(ty, format, bytes))
-                .and_then(|bytes| description.read_parameter(index, format, &bytes, style))
-                .map_err(|error| error.with_context(format!("parameter ${}", index + 1)))?;
-        }
-    }
-    Ok(parameters)
-}
-
-pub(super) fn describe_rows(
-    columns: Option<&[ResultColumn]>,
-    formats: &Formats,
-    replies: &mut Replies,
-) {
-    match columns {
-        Some(columns) => replies.row_description(columns, formats),
-        None => replies.bare(Bare::NoData),
-    }
 }
 
 /// As in PostgreSQL, a portal's tag counts only the rows of its last fetch.

@@ -5,6 +5,7 @@
 
 mod answer;
 mod cursor;
+mod decode;
 mod dismissal;
 mod extended;
 mod pipeline;

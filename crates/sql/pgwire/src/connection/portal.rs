@@ -1,7 +1,6 @@
 //! Portals: prepared statements that have been given their parameters, and cursors.
 
 use std::rc::Rc;
-use std::sync::Arc;
 
 use base::HashMap;
 use bytes::Bytes;
@@ -9,6 +8,7 @@ use engine::ast::{CursorStatement, Statement};
 use engine::{CommandTag, Cursor, Described, ResultColumn, SavepointNumber};
 use types::{SqlError, SqlState, Value};
 
+use super::decode::BoundStatement;
 use crate::wire::Formats;
 
 /// The most named portals that a transaction may have open. One more is refused with 54000.
@@ -25,7 +25,7 @@ pub struct Portal {
 
 #[derive(Clone)]
 pub enum Stage {
-    Ready(Rc<Described>, Arc<[Value]>),
+    Ready(BoundStatement),
     /// A query whose rows are read from the shards as they are fetched.
     Open(Rc<Cursor>),
     /// The statement has run to its end. These rows, already encoded, have yet to be fetched.
@@ -47,7 +47,7 @@ impl Portal {
 
     fn size_bytes(&self) -> usize {
         match &self.stage {
-            Stage::Ready(_, parameters) => parameters.iter().map(Value::size_bytes).sum(),
+            Stage::Ready(bound) => bound.parameters.iter().map(Value::size_bytes).sum(),
             // The engine counts the rows that a cursor holds.
             Stage::Open(cursor) => cursor.parameter_bytes,
             Stage::Ran { rows, .. } => rows.len(),
@@ -97,7 +97,7 @@ impl Portals {
             Some(Statement::Cursor(CursorStatement::Fetch(name, _))) => {
                 match &self.named.get(name.as_str())?.stage {
                     Stage::Open(cursor) => return Some(&cursor.columns),
-                    Stage::Ready(source, _)
+                    Stage::Ready(BoundStatement { statement: source, .. })
                     | Stage::Ran {
                         statement: source, ..
                     } => source,
@@ -112,7 +112,7 @@ impl Portals {
     pub fn columns_in<'a>(&'a self, portal: &'a Portal) -> Option<&'a [ResultColumn]> {
         match &portal.stage {
             Stage::Open(cursor) => Some(&cursor.columns),
-            Stage::Ready(statement, _) | Stage::Ran { statement, .. } => self.columns_of(statement),
+            Stage::Ready(BoundStatement { statement, .. }) | Stage::Ran { statement, .. } => self.columns_of(statement),
         }
     }
 

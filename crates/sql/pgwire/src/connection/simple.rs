@@ -8,7 +8,8 @@ use futures_lite::future::or;
 
 use super::Connection;
 use super::answer::Rows;
-use super::statement::{Call, contained, interruption};
+use super::decode::Call;
+use super::statement::{contained, interruption};
 use crate::error::Error;
 use crate::wire::{Bare, Formats};
 
@@ -57,11 +58,7 @@ impl Connection<'_> {
         }
         let statement = &query.statements[query.next];
         self.progress.query = query.rest();
-        let call = Call {
-            prepared: &statement.prepared,
-            origin: statement.origin(),
-            parameters: &statement.literals,
-        };
+        let call = Call::from(statement);
         let tag = self
             .run(
                 call,

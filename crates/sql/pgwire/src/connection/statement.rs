@@ -2,7 +2,6 @@
 
 use std::future::pending;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use base::Host;
@@ -11,23 +10,16 @@ use engine::ast::{
 };
 use engine::{Block, CommandTag, Failure, Origin, Prepared, Session, Severity};
 use futures_lite::future::or;
-use types::{SqlError, SqlState, Value};
+use types::{SqlError, SqlState};
 
 use super::Connection;
 use super::answer::{Answer, Rows, Shape};
+use super::decode::{BoundStatement, Call};
 use crate::copy::{self, Dialect};
 use crate::error::Error;
 use crate::service::{Seat, Service};
 use crate::socket::Input;
 use crate::wire::Direction;
-
-/// A statement with its arguments.
-#[derive(Clone, Copy)]
-pub struct Call<'a> {
-    pub prepared: &'a Prepared,
-    pub origin: Origin<'a>,
-    pub parameters: &'a Arc<[Value]>,
-}
 
 impl Connection<'_> {
     /// Sends all that the statement has to say, but for its tag.
@@ -175,21 +167,17 @@ impl Connection<'_> {
         let stop = interruption(host, &self.seat, self.time_left());
         let resolving = self.session.resolve(execute);
         let (statement, parameters) = interruptible(host, resolving, stop, self.input).await?;
+        let bound = BoundStatement { statement, parameters };
         // A driver can give any statement a name, even an EXECUTE of that name.
-        let is_runnable = |it: &&Prepared| !matches!(it.statement(), Statement::Execute(_));
-        let Some(prepared) = statement.prepared.as_deref().filter(is_runnable) else {
+        let is_runnable = |it: &Call<'_>| !matches!(it.prepared.statement(), Statement::Execute(_));
+        let Some(call) = bound.call().filter(is_runnable) else {
             return Err(SqlError::unsupported("EXECUTE of this kind of statement").into());
         };
         if let Origin::Bound(told) = origin
-            && !engine::have_one_shape(told, &statement.description)
+            && !engine::have_one_shape(told, &bound.statement.description)
         {
             return Err(SqlError::result_type_changed().into());
         }
-        let call = Call {
-            prepared,
-            origin: Origin::Bound(&statement.description),
-            parameters: &parameters,
-        };
         self.run(call, rows).await
     }
 

@@ -4,18 +4,15 @@
 //! are taken back, and the transaction is left for the plain path.
 
 use std::rc::Rc;
-use std::sync::Arc;
 
 use base::effort::{self, Fault};
-use engine::{Block, CommandTag, Described, Origin, Pipeline, Templated, Unexpected};
-use types::Value;
+use engine::{Block, CommandTag, Described, Pipeline, Templated, Unexpected};
 use types::wire::Encoding;
 
 use super::Connection;
 use super::answer::{Rows, Shape};
-use super::extended::{declared_type, describe_rows, read_parameters};
+use super::decode::{BoundStatement, Call, declared_types, describe_rows};
 use super::simple::Query;
-use super::statement::Call;
 use crate::encoding::Conversion;
 use crate::socket::Mark;
 use crate::wire::{Bare, Batch, Bind, Formats, Frame, Parse, Request, Target};
@@ -37,10 +34,9 @@ pub struct Position {
     pub before_commit: Mark,
 }
 
-/// The unnamed portal.
-struct Bound {
-    statement: Rc<Described>,
-    parameters: Arc<[Value]>,
+/// The unnamed portal, which is the only one that the template path uses.
+struct UnnamedPortal {
+    bound: BoundStatement,
     formats: Formats,
 }
 
@@ -48,7 +44,7 @@ struct Bound {
 struct Reading {
     at: Position,
     txn: Templated,
-    portal: Option<Bound>,
+    portal: Option<UnnamedPortal>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -142,7 +138,7 @@ impl Connection<'_> {
             Request::Bind(ref bind) => self.read_bind(reading, bind)?,
             Request::Describe(Target::Portal("")) => {
                 let portal = reading.portal.as_ref().ok_or(Unexpected)?;
-                let columns = portal.statement.description.columns.as_deref();
+                let columns = portal.bound.statement.description.columns.as_deref();
                 describe_rows(columns, &portal.formats, &mut self.output.replies);
             }
             Request::Execute {
@@ -167,8 +163,7 @@ impl Connection<'_> {
 
     fn read_parse(&mut self, reading: &mut Reading, parse: &Parse<'_>) -> Result<(), Unexpected> {
         Unexpected::unless(parse.statement.is_empty())?;
-        let declared = parse.parameter_oids.iter().map(|&oid| declared_type(oid));
-        let declared = declared.collect::<Result<Vec<_>, _>>()?;
+        let declared = declared_types(parse)?;
         let statement = (self.session).prepare_at_once(&reading.txn, parse.text, &declared)?;
         reading.at.unnamed_statement = Some(statement);
         self.output.replies.bare(Bare::ParseComplete);
@@ -182,36 +177,25 @@ impl Connection<'_> {
         };
         let is_likely = (statement.prepared.as_deref()).is_some_and(Templated::may_have);
         Unexpected::unless(is_likely && bind.portal.is_empty())?;
-        reading.portal = Some(Bound {
-            parameters: read_parameters(
-                bind,
-                &statement.description,
-                &reading.txn.style,
-                Conversion::From(Encoding::Utf8),
-            )?,
-            statement: statement.clone(),
+        let (columns, style) = (statement.description.columns.as_deref(), &reading.txn.style);
+        let conversion = Conversion::From(Encoding::Utf8);
+        reading.portal = Some(UnnamedPortal {
+            bound: BoundStatement::decode(bind, statement, columns, style, conversion)?,
             formats: bind.result_formats.clone(),
         });
-        if let Some(columns) = &statement.description.columns {
-            bind.result_formats.check_count(columns.len(), "columns")?;
-        }
         self.output.replies.bare(Bare::BindComplete);
         Ok(())
     }
 
     fn read_execute(&mut self, reading: &mut Reading, limit: usize) -> Result<Step, Unexpected> {
         let portal = reading.portal.take().ok_or(Unexpected)?;
-        let call = Call {
-            prepared: portal.statement.prepared.as_ref().ok_or(Unexpected)?,
-            origin: Origin::Bound(&portal.statement.description),
-            parameters: &portal.parameters,
-        };
+        let call = portal.bound.call().ok_or(Unexpected)?;
         let rows = |it: &Self| it.rows_of_portal(&portal.formats, limit);
         let tag = self.follow(&mut reading.txn, call, rows)?;
         let (before_tag, commits) = (self.output.mark(), reading.txn.block == Block::Idle);
         self.output.replies.command_complete(tag);
         // A client that streams rows may read no error behind their tag.
-        reading.at.before_commit = match commits || portal.statement.description.columns.is_some() {
+        reading.at.before_commit = match commits || portal.bound.statement.description.columns.is_some() {
             true => before_tag,
             false => self.output.mark(),
         };
@@ -220,12 +204,7 @@ impl Connection<'_> {
 
     /// Reads the next statement of a simple query.
     fn read_statement(&mut self, reading: &mut Reading, query: Query) -> Result<Step, Unexpected> {
-        let (statement, formats) = (&query.statements[query.next], Formats::default());
-        let call = Call {
-            prepared: &statement.prepared,
-            origin: statement.origin(),
-            parameters: &statement.literals,
-        };
+        let (call, formats) = (Call::from(&query.statements[query.next]), Formats::default());
         let rows = |it: &Self| Rows::undescribed(&formats, it.session.output_style());
         let tag = self.follow(&mut reading.txn, call, rows)?;
         reading.at.before_commit = self.output.mark();

@@ -1,21 +1,21 @@
 //! Follows a statement's [`Template`]: gathers its changes for a blind transaction, and never waits.
 //!
-//! It takes the same steps as `write` does in a speculative transaction, with no streams, futures or
-//! context around them. It reports no error. Whatever is [`Unexpected`] is left to the executor.
+//! It builds the same changes as the executor does, by the same [`ChangeBuilder`], with no streams, futures or
+//! context around that. It reports no error. Whatever is [`Unexpected`] is left to the executor.
 
 use std::mem;
 
 use base::Key;
-use coordinator::{Blind, Change, Mode, TxnError, Upserts};
+use coordinator::{Blind, TxnError, Upserts};
 use planner::{
-    Batch, Given, Insert, Keys, Method, Mutate, MutateEach, NewRow, Node, Operator, Template,
+    Batch, Given, Insert, Keys, Method, Mutate, MutateEach, Node, Operator, Template,
     Upsert, Write, WritePlace,
 };
 use smallvec::SmallVec;
 use types::{Echo, Expr, SqlError, Value};
 
 use super::evaluate::with_slots;
-use super::write::{Field, LateRows};
+use super::write::{Admitted, ChangeBuilder, Field, LateRows, parameters_for};
 use super::{Parameters, Row, Services};
 use crate::CommandTag;
 
@@ -148,15 +148,11 @@ impl Follower<'_> {
         let keys = access.keys(parameters)?;
         // A later write may depend on there being a row.
         Unexpected::unless(!keys.is_empty())?;
-        let (table, mut batch) = (&write.target.table, Batch::default());
+        let mut batch = Batch::default();
         let echoes = self.earlier_echoes + self.blind.echoes()..;
         for (key, echo) in keys.into_iter().zip(echoes) {
             match (mutate.mutation.echo, &mut outcome.rows) {
-                (Echo::Row, Some(rows)) => {
-                    let outputs = write.returning.iter().flat_map(|it| &**it);
-                    let fields = outputs.map(|it| Field::new(table, &key, echo, it));
-                    rows.push(fields.collect::<Result<_, _>>()?);
-                }
+                (Echo::Row, Some(rows)) => rows.push(ChangeBuilder { write }.late_row(&key, echo)?),
                 (Echo::Row, None) => {}
                 _ => self.give(write, &[], outcome)?,
             }
@@ -174,9 +170,7 @@ impl Follower<'_> {
         given: &[Value],
         outcome: &mut Outcome,
     ) -> Result<(), Unexpected> {
-        let slots = each.slots.iter().map(|it| it.0);
-        let values = each.slots.iter().map(|it| given[it.1].clone());
-        let parameters = with_slots(self.parameters, slots, values.collect());
+        let parameters = parameters_for(each, given, self.parameters);
         let expected = outcome.count + 1;
         self.mutate(write, &each.mutate, &parameters, outcome)?;
         Unexpected::unless(outcome.count == expected)
@@ -204,15 +198,13 @@ impl Follower<'_> {
             (Given::Listed(listed), _) => self.evaluate_each(listed)?,
             (Given::Found(_), source) => source.filter(|it| it.len() == 1).ok_or(Unexpected)?,
         };
-        let mut rows = SmallVec::<[Proposal; 2]>::new();
+        let mut rows = SmallVec::<[Proposal<'_>; 2]>::new();
         for mut values in given {
             if let Some(completion) = &insert.completion {
                 values = self.evaluate(completion, &values)?;
             }
-            rows.push((
-                self.services.admit(&write.target, values, &[])?,
-                SmallVec::new(),
-            ));
+            let admitted = ChangeBuilder { write }.admit(self.services, values)?;
+            rows.push((admitted, SmallVec::new()));
         }
         if let Some(since) = self.services.take_date_of_draws() {
             self.blind.backdate(since);
@@ -220,14 +212,14 @@ impl Follower<'_> {
         if let (Some(each), Upserts::Update) = (&write.blind_method, self.blind.upserts()) {
             return rows
                 .iter()
-                .try_for_each(|(row, _)| self.mutate_for(write, each, &row.values, outcome));
+                .try_for_each(|(new, _)| self.mutate_for(write, each, &new.row.values, outcome));
         }
         if let Some(upsert) = &insert.upsert {
             self.claim(write, upsert, &mut rows)?;
         }
         let mut batch = Batch::default();
-        for (row, claimed) in rows {
-            let values = write.target.insert(row, &claimed, &mut batch)?;
+        for (new, claimed) in rows {
+            let values = new.home.named(new.insert(&claimed, &mut batch)?);
             self.give(write, &values, outcome)?;
             outcome.count += 1;
         }
@@ -235,20 +227,19 @@ impl Follower<'_> {
     }
 
     /// Has each row claim its key in each arbiter, on the bet that it wins.
-    fn claim(
+    fn claim<'w>(
         &mut self,
-        write: &Write,
+        write: &'w Write,
         upsert: &Upsert,
-        rows: &mut [Proposal],
+        rows: &mut [Proposal<'w>],
     ) -> Result<(), Unexpected> {
         let mut batch = Batch::default();
-        for arbiter in upsert.arbiters.iter().map(Option::as_ref) {
-            let is_to_lock = arbiter.is_none() && upsert.resolution.is_some();
-            let mode = is_to_lock.then_some(Mode::NoKeyUpdate);
-            for (row, claimed) in rows.iter_mut() {
-                if let Some((key, entry)) = Upsert::claim(&write.target, arbiter, row)? {
-                    claimed.push(key.clone());
-                    batch.add(0, key, Change::InsertOrFind(entry, mode));
+        let turns = rows.iter().map(|(new, _)| new.home.arbiters.len()).max();
+        for turn in 0..turns.unwrap_or(0) {
+            for (new, claimed) in rows.iter_mut() {
+                if let Some(claim) = (ChangeBuilder { write }).claim(upsert, turn, new)? {
+                    claimed.push(claim.key.clone());
+                    batch.add(0, claim.key, claim.change);
                 }
             }
             self.gather(write, mem::take(&mut batch))?;
@@ -292,4 +283,4 @@ impl Follower<'_> {
 
 type Rows = SmallVec<[Row; 1]>;
 /// A new row, and the keys that it has claimed.
-type Proposal = (NewRow, SmallVec<[Key; 1]>);
+type Proposal<'a> = (Admitted<'a>, SmallVec<[Key; 1]>);

@@ -8,8 +8,7 @@ use coordinator::{Blind, Change, Written};
 use planner::{Batch, Keys, Mutate, MutateEach, Node, Rewrite};
 use types::{Echo, SqlError, Value, key};
 
-use super::{Field, LateRows, Writer};
-use crate::execute::evaluate::with_slots;
+use super::{LateRows, Writer, parameters_for};
 use crate::execute::{Parameters, Row, Stream};
 use crate::{Failure, RowSink};
 
@@ -55,9 +54,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
         each: &MutateEach,
         given: &[Value],
     ) -> Result<(), Failure> {
-        let slots = each.slots.iter().map(|(slot, _)| *slot);
-        let values = each.slots.iter().map(|(_, column)| given[*column].clone());
-        let parameters = with_slots(self.parameters, slots, values.collect());
+        let parameters = parameters_for(each, given, self.parameters);
         let expected = self.count + 1;
         self.mutate(&each.mutate, &parameters).await?;
         match self.count == expected {
@@ -131,12 +128,8 @@ impl<S: RowSink> Writer<'_, '_, S> {
     /// In a speculative transaction, says that the rows that it has just changed will come later.
     async fn promise(&mut self, keys: &[Key]) -> Result<(), Failure> {
         let end = self.cx.txn().await.gathered().map_or(0, Blind::echoes);
-        let (table, outputs) = (self.table(), self.write.returning.as_deref());
-        let row = |(key, echo)| {
-            let outputs = outputs.into_iter().flatten();
-            outputs.map(|it| Field::new(table, key, echo, it)).collect()
-        };
-        let rows = keys.iter().zip(end - keys.len()..).map(row);
+        let rows = keys.iter().zip(end - keys.len()..);
+        let rows = rows.map(|(key, echo)| self.builder().late_row(key, echo));
         let rows = LateRows(rows.collect::<Result<_, _>>()?);
         self.count += keys.len() as u64;
         Ok(self.sink.rows_later(rows)?)

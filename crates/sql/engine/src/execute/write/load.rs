@@ -214,11 +214,8 @@ impl Shared<'_> {
 
     fn add(&self, values: Row, line: u64, batch: &mut Batch) -> Result<(), SqlError> {
         let write = &self.load.write;
-        let added = write.home_for_new(&values).and_then(|home| {
-            let row =
-                (self.services()).admit(home.target, home.stored(values).into_owned(), &[])?;
-            home.target.insert(row, &[], batch)
-        });
+        let admitted = super::ChangeBuilder { write }.admit(self.services(), values);
+        let added = admitted.and_then(|it| it.insert(&[], batch));
         let place = || format!("COPY {}, line {line}", write.target.table.name);
         added.map(drop).map_err(|error| error.with_context(place()))
     }

@@ -10,6 +10,7 @@
 
 mod after_statement;
 mod arrivals;
+mod builder;
 mod cascade;
 mod change;
 mod deferred;
@@ -36,6 +37,7 @@ use coordinator::{Aim, Change, Isolation, Mode, OwnWrites, TxnError, WriteBasis,
 use planner::{Batch, Effects, Method, Write};
 
 pub use after_statement::AfterStatementQueue;
+pub(super) use builder::{Admitted, ChangeBuilder, parameters_for};
 pub use deferred::Deferred;
 pub(super) use late::Field;
 pub use late::LateRows;
@@ -229,6 +231,10 @@ impl<'a, 'c, S: RowSink> Writer<'a, 'c, S> {
             moves: None,
             superseded: Superseded::default(),
         }
+    }
+
+    fn builder(&self) -> ChangeBuilder<'a> {
+        ChangeBuilder { write: self.write }
     }
 
     /// The table that the write names.

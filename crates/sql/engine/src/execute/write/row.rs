@@ -16,7 +16,7 @@ use coordinator::Change;
 use planner::{Batch, Home, Method, NewRow, Target};
 use types::{Expr, SqlError, SqlState, Value};
 
-use super::Writer;
+use super::{Admitted, Writer};
 use super::arrivals::Arrivals;
 use super::row_triggers::RowChange;
 use crate::execute::{Context, Row};
@@ -36,15 +36,16 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
     pub(super) async fn admit_new(
         &self,
         values: Row,
-    ) -> Result<Option<(Home<'a>, NewRow)>, Failure> {
-        let home = self.write.home_for_new(&values)?;
-        let mut new = home.stored(values).into_owned();
-        if self.is_reentrant()
-            && !Box::pin(self.fire_before(home, None, Some(&mut new), &[])).await?
-        {
+    ) -> Result<Option<Admitted<'a>>, Failure> {
+        if !self.is_reentrant() {
+            return Ok(Some(self.builder().admit(self.cx.services(), values)?));
+        }
+        let (home, mut new) = self.builder().route(values)?;
+        if !Box::pin(self.fire_before(home, None, Some(&mut new), &[])).await? {
             return Ok(None);
         }
-        Ok(Some((home, self.admit(home, new, &[]).await?)))
+        let row = self.admit(home, new, &[]).await?;
+        Ok(Some(Admitted { home, row }))
     }
 
     async fn admit(&self, home: Home<'_>, values: Row, kept: &[usize]) -> Result<NewRow, Failure> {
@@ -56,11 +57,11 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
 
     /// Returns the row as it is stored, unless a trigger has said to leave it out.
     pub(super) async fn insert_row(&mut self, values: Row) -> Result<Option<Row>, Failure> {
-        let Some((home, row)) = self.admit_new(values).await? else {
+        let Some(admitted) = self.admit_new(values).await? else {
             return Ok(None);
         };
-        self.keep_from_other_writes(&row)?;
-        let new = home.target.insert(row, &[], &mut self.effects.batch)?;
+        self.keep_from_other_writes(&admitted.row)?;
+        let (home, new) = (admitted.home, admitted.insert(&[], &mut self.effects.batch)?);
         self.note_inserted(home, new).await.map(Some)
     }
 
@@ -152,12 +153,12 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
                 *value = (self.cx.evaluate_alone(&[column.default()], &[]).await?).remove(0);
             }
         }
-        let Some((to, row)) = self.admit_new(new).await? else {
+        let Some(moved) = self.admit_new(new).await? else {
             return Ok(None);
         };
-        self.keep_from_other_writes(&row)?;
-        self.note_keys((from, old), (to, &row.values)).await?;
-        let new = to.target.insert(row, &[], &mut self.effects.arrivals)?;
+        self.keep_from_other_writes(&moved.row)?;
+        self.note_keys((from, old), (moved.home, &moved.row.values)).await?;
+        let (to, new) = (moved.home, moved.insert(&[], &mut self.effects.arrivals)?);
         self.note_inserted(to, new).await.map(Some)
     }
 

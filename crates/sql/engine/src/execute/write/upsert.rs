@@ -12,10 +12,11 @@ use binder::Resolution;
 use bytes::Bytes;
 use catalog::Index;
 use coordinator::{Aim, Blind, Change, Isolation, Mode, TxnError, Upserts, Written};
-use planner::{Batch, Home, NewRow, Upsert};
+use planner::{Batch, Upsert};
 use types::{SqlError, SqlState, row};
 
-use super::Writer;
+use super::builder::Claim;
+use super::{Admitted, Writer};
 use super::after_statement::HeldChange;
 use crate::execute::Row;
 use crate::{Failure, RowSink};
@@ -28,18 +29,16 @@ const MAX_PROPOSED_BYTES: usize = 1 << 20;
 struct Proposal<'a> {
     /// Among those of its batch.
     place: usize,
-    home: Home<'a>,
-    row: NewRow,
+    new: Admitted<'a>,
     claimed: Vec<Key>,
     obstacle: Option<Obstacle<'a>>,
 }
 
 impl<'a> Proposal<'a> {
-    fn new(place: usize, home: Home<'a>, row: NewRow) -> Self {
+    fn new(place: usize, new: Admitted<'a>) -> Self {
         Self {
             place,
-            home,
-            row,
+            new,
             claimed: Vec::new(),
             obstacle: None,
         }
@@ -61,18 +60,19 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         let expected = self.cx.txn().await.gathered().map(Blind::upserts);
         if let (Some(each), Some(Upserts::Update)) = (&self.write.blind_method, expected) {
             for values in rows {
-                let proposed = self.cx.services().admit(&self.write.target, values, &[])?;
-                self.mutate_for(each, &proposed.values).await?;
+                let proposed = self.builder().admit(self.cx.services(), values)?;
+                self.mutate_for(each, &proposed.row.values).await?;
             }
             return Ok(());
         }
         let (mut proposals, mut bytes) = (Vec::new(), 0);
         for (place, values) in rows.into_iter().enumerate() {
-            let Some((home, row)) = self.admit_new(values).await? else {
+            let Some(new) = self.admit_new(values).await? else {
                 continue;
             };
-            bytes += row.encoded.len();
-            proposals.push(Proposal::new(place, home, row));
+            bytes += new.row.encoded.len();
+            let home = new.home;
+            proposals.push(Proposal::new(place, new));
             // Triggers fire in the order of the rows, whatever becomes of each.
             if self.is_reentrant() && !home.table().triggers.is_empty()
                 || bytes >= MAX_PROPOSED_BYTES
@@ -99,7 +99,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         let (mut outcomes, mut races) = (Outcomes::new(), 0);
         while let Some(first) = proposals.first() {
             if races > MAX_RACES {
-                let conflict = TxnError::Conflict(first.row.key.clone());
+                let conflict = TxnError::Conflict(first.new.row.key.clone());
                 return Err(self.cx.failure_in(self.table(), conflict));
             }
             let tried = proposals.len();
@@ -122,7 +122,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         mut proposals: Vec<Proposal<'a>>,
         outcomes: &mut Outcomes,
     ) -> Result<Vec<Proposal<'a>>, Failure> {
-        let arbiters = proposals.iter().map(|it| it.home.arbiters.len()).max();
+        let arbiters = proposals.iter().map(|it| it.new.home.arbiters.len()).max();
         for turn in 0..arbiters.unwrap_or(0) {
             self.claim(upsert, turn, &mut proposals).await?;
         }
@@ -142,7 +142,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         }
         if upsert.resolution.is_some() || self.write.overlap.is_written {
             for winner in &winners {
-                self.cx.touch(&winner.row.key)?;
+                self.cx.touch(&winner.new.row.key)?;
             }
         }
         if let Some(resolution) = &upsert.resolution {
@@ -152,9 +152,9 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         }
         // These come after the updates, which may vacate keys of theirs that no arbiter judges.
         for winner in winners {
-            let (target, batch) = (winner.home.target, &mut self.effects.batch);
-            let row = target.insert(winner.row, &winner.claimed, batch)?;
-            let row = self.note_inserted(winner.home, row).await?;
+            let home = winner.new.home;
+            let row = winner.new.insert(&winner.claimed, &mut self.effects.batch)?;
+            let row = self.note_inserted(home, row).await?;
             outcomes.push((winner.place, self.with_xmax(row, 0)));
             if self.is_full() {
                 self.send_all().await?;
@@ -172,7 +172,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         &self,
         upsert: &Upsert,
         turn: usize,
-        proposals: &mut [Proposal<'_>],
+        proposals: &mut [Proposal<'a>],
     ) -> Result<(), Failure> {
         let (mut batch, mut claimants) = (Batch::default(), Vec::new());
         let obstacle = |arbiter, key, found| Obstacle {
@@ -182,11 +182,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         };
         let mut retaken = HashSet::default();
         for proposal in proposals.iter_mut().filter(|it| it.obstacle.is_none()) {
-            let Some(arbiter) = proposal.home.arbiters.get(turn).map(Option::as_ref) else {
-                continue;
-            };
-            let Some((key, row)) = Upsert::claim(proposal.home.target, arbiter, &proposal.row)?
-            else {
+            let Some(Claim { arbiter, key, change }) = self.builder().claim(upsert, turn, &proposal.new)? else {
                 continue;
             };
             if arbiter.is_none() {
@@ -200,9 +196,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
                 }
                 Some(_) => proposal.obstacle = Some(obstacle(arbiter, key, None)),
                 None => {
-                    let is_to_lock = arbiter.is_none() && upsert.resolution.is_some();
-                    let mode = is_to_lock.then_some(Mode::NoKeyUpdate);
-                    batch.add(0, key.clone(), Change::InsertOrFind(row, mode));
+                    batch.add(0, key.clone(), change);
                     claimants.push((proposal, arbiter, key));
                 }
             }
@@ -231,7 +225,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         let (mut unsettled, mut contested) = (HashSet::default(), HashSet::default());
         for proposal in proposals {
             if proposal.obstacle.is_none() {
-                let mut keys = proposal.claimed.iter().chain([&proposal.row.key]);
+                let mut keys = proposal.claimed.iter().chain([&proposal.new.row.key]);
                 if let Some(key) = keys.find(|it| contested.contains(*it)) {
                     unsettled.insert(key.clone());
                     proposal.obstacle = Some(Obstacle {
@@ -246,15 +240,15 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
             };
             unsettled.extend(proposal.claimed.iter().cloned());
             if unsettled.contains(&obstacle.key) {
-                for arbiter in proposal.home.arbiters {
+                for arbiter in proposal.new.home.arbiters {
                     let claim =
-                        Upsert::claim(proposal.home.target, arbiter.as_ref(), &proposal.row)?;
+                        Upsert::claim(proposal.new.home.target, arbiter.as_ref(), &proposal.new.row)?;
                     contested.extend(claim.map(|(key, _)| key));
                 }
             } else if let (Some(_), Some(index), Some(entry)) =
                 (&upsert.resolution, obstacle.arbiter, &obstacle.found)
             {
-                contested.insert(proposal.home.table().owner_of(index, entry)?);
+                contested.insert(proposal.new.home.table().owner_of(index, entry)?);
             }
         }
         Ok(unsettled)
@@ -289,7 +283,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
             Isolation::RepeatableRead | Isolation::Serializable => Aim::Row,
         };
         for proposal in &obstructed {
-            let table = proposal.home.table();
+            let table = proposal.new.home.table();
             let obstacle = proposal.obstacle.as_ref().expect("it is obstructed");
             let found = obstacle.found.as_ref().ok_or_else(affected_twice)?;
             let owner = obstacle.arbiter.map(|index| table.owner_of(index, found));
@@ -305,7 +299,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         let mut locked = self.cx.send(self.table(), batch).await?.into_iter();
         let mut met = Outcomes::new();
         for mut proposal in obstructed {
-            let (home, table) = (proposal.home, proposal.home.table());
+            let (home, table) = (proposal.new.home, proposal.new.home.table());
             let obstacle = proposal.obstacle.take().expect("it is obstructed");
             let row = match obstacle.arbiter {
                 None => obstacle.found,
@@ -322,7 +316,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
             match row {
                 Some(row) => met.push((
                     proposal.place,
-                    [row, proposal.row.values].map(|it| home.named(it)).concat(),
+                    [row, proposal.new.row.values].map(|it| home.named(it)).concat(),
                 )),
                 None => {
                     base::rare!("sql: the row in an upsert's way goes before it is locked");
@@ -361,7 +355,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
                 let home = self.write.home_of(&values)?;
                 let values = home.stored(values).into_owned();
                 let row = Box::pin(cx.admit(home.target, values, &[])).await?;
-                again.push(Proposal::new(place, home, row));
+                again.push(Proposal::new(place, Admitted { home, row }));
             } else if passes {
                 cx.touch(&key)?;
                 chosen_places.push(place);

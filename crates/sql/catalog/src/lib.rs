@@ -71,7 +71,7 @@ pub use routine::{
     Support, Traits,
 };
 pub use sequence::{Owner, Sequence};
-pub use table::{AdmittedRow, Gate, Persistence, Table, Version};
+pub use table::{AdmittedRow, Gate, Persistence, Table, TableKind, Version};
 pub use trigger::{Firing, Trigger, TriggerEvent, TriggerLevel, TriggerTiming};
 pub use truncation::{Emptied, Reached};
 pub use typing::{FullType, Guards};

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use serde::{Deserialize, Serialize};
 use types::Expr;
 
-use crate::{Acl, Catalog, Index, Oid, Persistence, Table};
+use crate::{Acl, Catalog, Index, Oid, Persistence, Table, TableKind};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Publication {
@@ -123,7 +123,10 @@ impl PublishedTable {
 
 impl Table {
     pub fn is_publishable(&self) -> bool {
-        self.persistence == Persistence::Permanent
+        match self.kind() {
+            TableKind::Permanent | TableKind::Partitioned(Persistence::Permanent) => true,
+            TableKind::Unlogged | TableKind::Partitioned(Persistence::Unlogged) => false,
+        }
     }
 
     /// The index by whose columns a feed names its rows, if there is one.

@@ -80,6 +80,19 @@ pub enum Persistence {
     Unlogged,
 }
 
+/// What kind of table something is, as far as its rows are concerned.
+///
+/// Templates, change feeds and backups each match on this with no wildcard. So a new kind does not compile
+/// until each of them has said what it does with such a table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TableKind {
+    Permanent,
+    /// Its rows are as durable as any, but no change feed gives them.
+    Unlogged,
+    /// It stores no rows of its own: its partitions do.
+    Partitioned(Persistence),
+}
+
 /// Holds a table's writers back while a transaction changes its definition. A second one, under
 /// [`Oid::of_readers_gate`], holds back those who read a table or a view and write anywhere.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,6 +108,14 @@ pub struct Gate {
 }
 
 impl Table {
+    pub fn kind(&self) -> TableKind {
+        match (&self.partitioning, self.persistence) {
+            (Some(_), persistence) => TableKind::Partitioned(persistence),
+            (None, Persistence::Permanent) => TableKind::Permanent,
+            (None, Persistence::Unlogged) => TableKind::Unlogged,
+        }
+    }
+
     /// One with no columns yet.
     pub fn new(oid: Oid, schema: Oid, name: &str, owner: Oid, id: TableId) -> Self {
         Self {

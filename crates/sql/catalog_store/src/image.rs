@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use base::{Key, TableId};
 use binder::definition::names_of;
 use bytes::Bytes;
-use catalog::{Catalog, Object, Oid, Sequence, Table};
+use catalog::{Catalog, Object, Oid, Sequence, Table, TableKind};
 use coordinator::{Aim, Change, Counter, Mode, Transaction};
 use failure::Failure;
 use types::sequence::Position;
@@ -80,7 +80,7 @@ impl Image {
     pub fn storage(&self) -> Result<BTreeSet<TableId>, SqlError> {
         let mut all = BTreeSet::new();
         for (key, row) in &self.rows {
-            let object = object_in(key, row)?.filter(|it| !matches!(it, Object::Sequence(_)));
+            let object = object_in(key, row)?.filter(has_rows_to_back_up);
             all.extend(object.iter().flat_map(Object::storage));
         }
         Ok(all)
@@ -170,6 +170,16 @@ impl Image {
         }
         let lock = |key| (key, Change::lock(Mode::Update, Aim::Key));
         Ok(keys.into_iter().map(lock).collect())
+    }
+}
+
+/// A sequence's position is carried apart from any rows.
+fn has_rows_to_back_up(object: &Object) -> bool {
+    match object {
+        Object::Table(table) => match table.kind() {
+            TableKind::Permanent | TableKind::Unlogged | TableKind::Partitioned(_) => true,
+        },
+        other => !matches!(other, Object::Sequence(_)),
     }
 }
 

@@ -3,7 +3,7 @@
 //! Most statements of a payment only write rows that they name by key.
 
 use binder::algebra::Relation;
-use catalog::Table;
+use catalog::{Table, TableKind};
 use protocol::{IfHeld, Mode};
 use types::{Echo, Expr, Operation, Output, RoutineCall, Type};
 
@@ -102,7 +102,7 @@ impl Plan {
 pub(crate) fn is_blind(write: &Write, writes: usize) -> bool {
     let each = write.blind_method.as_ref();
     match &write.method {
-        _ if write.routing.is_some() => false,
+        _ if !may_be_written_blind(&write.target.table) => false,
         // Alone, a query's rows are seldom few. Beside other writes, they are mostly those writes'.
         Method::Insert(insert) => {
             (matches!(insert.given, Given::Listed(_)) || writes > 1)
@@ -111,6 +111,15 @@ pub(crate) fn is_blind(write: &Write, writes: usize) -> bool {
         Method::Mutate(mutate) => write.may_mutate_blind(mutate),
         Method::Rewrite(_) => each.is_some(),
         Method::Merge(..) => false,
+    }
+}
+
+/// Whether a template or a speculation may write such a table.
+pub(crate) fn may_be_written_blind(table: &Table) -> bool {
+    match table.kind() {
+        TableKind::Permanent | TableKind::Unlogged => true,
+        // A mutation by key would have to know its row's partition.
+        TableKind::Partitioned(_) => false,
     }
 }
 

@@ -35,6 +35,7 @@ mod session;
 mod statistics;
 mod template_check;
 mod track_record;
+mod unsolicited;
 mod variables;
 
 pub use binder::{Description, ResultColumn};
@@ -53,4 +54,5 @@ pub use session::{
     PipelineOutcome, SavepointNumber, Session, Templated,
 };
 pub use template_check::{TEMPLATE_DIFFERS, Templates};
+pub use unsolicited::{Unsolicited, UnsolicitedQueue};
 pub use variables::{Reported, Severity};

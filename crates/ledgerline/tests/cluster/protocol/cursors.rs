@@ -177,7 +177,9 @@ fn a_portal_that_locks_or_has_effects_reads_as_of_its_bind() {
     let server = Server::shared();
     let (mut client, mut rival) = (server.connect(), server.connect());
     rival.run("CREATE TABLE bound_locking AS SELECT 0 n");
-    rival.run("CREATE FUNCTION bound_same(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'");
+    rival.run(
+        "CREATE FUNCTION bound_same(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN $1; END'",
+    );
     let queries = [
         "SELECT n FROM bound_locking",
         "SELECT n FROM bound_locking ORDER BY n FOR UPDATE",
@@ -188,7 +190,9 @@ fn a_portal_that_locks_or_has_effects_reads_as_of_its_bind() {
         if !level.is_empty() {
             client.run(&format!("SET default_transaction_isolation = '{level}'"));
         }
-        for (query, is_bound_before_begin) in queries.iter().flat_map(|it| [(it, false), (it, true)]) {
+        for (query, is_bound_before_begin) in
+            queries.iter().flat_map(|it| [(it, false), (it, true)])
+        {
             if !is_bound_before_begin {
                 client.run("BEGIN");
             }

@@ -248,7 +248,10 @@ impl Executor {
                 self.read_to_end(&mut reading, session_state, txn).await?;
             }
             Some(part) => {
-                let (cx, rows) = (Context::new(self, session_state, &reading.run, txn), &mut reading.rows);
+                let (cx, rows) = (
+                    Context::new(self, session_state, &reading.run, txn),
+                    &mut reading.rows,
+                );
                 rows.stream.read_ahead(&cx, part, &mut rows.share).await?;
             }
             None => {}

@@ -8,8 +8,8 @@ use std::mem;
 use base::Key;
 use coordinator::{Blind, TxnError, Upserts};
 use planner::{
-    Batch, Given, Insert, Keys, Method, Mutate, MutateEach, Node, Operator, Template,
-    Upsert, Write, WritePlace,
+    Batch, Given, Insert, Keys, Method, Mutate, MutateEach, Node, Operator, Template, Upsert,
+    Write, WritePlace,
 };
 use smallvec::SmallVec;
 use types::{Echo, Expr, SqlError, Value};

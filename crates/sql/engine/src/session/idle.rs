@@ -1,4 +1,4 @@
-//! What ends a session while it waits for its client.
+//! What happens to a session while it waits for its client: messages arrive for it, or it must end.
 
 use std::cell::Cell;
 use std::future::pending;
@@ -12,6 +12,10 @@ use super::{Block, Session};
 use crate::Failure;
 
 impl Session {
+    pub fn unsolicited(&self) -> &crate::UnsolicitedQueue {
+        &self.unsolicited
+    }
+
     /// Resolves to its last words, once it has been idle for too long or has lost an advisory lock.
     /// Most sessions can suffer neither, and pay nothing. No timeout ends it once `is_idle` is false.
     pub fn expiry<'a>(&'a self, is_idle: &'a Cell<bool>) -> Option<LocalFuture<'a, SqlError>> {

@@ -89,6 +89,8 @@ pub struct Session {
     /// The first run of a transaction that is about to be run again, for whatever cause.
     first_run: Option<TxnId>,
     cancel: Arc<CancelFlag>,
+    /// What its client is to be told between transactions. No rollback or retry touches it.
+    unsolicited: crate::UnsolicitedQueue,
     /// Keeps its database from being dropped.
     _occupant: Option<Rc<Occupant>>,
 }
@@ -160,7 +162,7 @@ impl Session {
             statements: Statements::default(),
             savepoints: Savepoints::default(),
         };
-        Ok(Self {
+        let session = Self {
             engine,
             session_state,
             state,
@@ -174,8 +176,11 @@ impl Session {
             predecessor: None,
             first_run: None,
             cancel: Arc::default(),
+            unsolicited: Default::default(),
             _occupant: occupant,
-        })
+        };
+        session.warn_a_dump();
+        Ok(session)
     }
 
     /// Tells a new session which connection it is, and of how many at most.

@@ -137,6 +137,8 @@ impl Session {
             // These last as long as the connection.
             engine: _,
             cancel: _,
+            // Nothing takes these back.
+            unsolicited: _,
             _occupant,
         } = self;
         match undo {

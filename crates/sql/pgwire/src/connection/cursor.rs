@@ -10,8 +10,8 @@ use types::{SqlError, SqlState};
 
 use super::Connection;
 use super::answer::{Answer, Rows};
-use super::portal::{Portal, Stage};
 use super::decode::Call;
+use super::portal::{Portal, Stage};
 use super::statement::{interruptible, interruptible_past, interruption};
 use crate::error::Error;
 use crate::wire::{Bare, Formats, NextAction};
@@ -224,5 +224,7 @@ fn unstarted_query(stage: &Stage) -> Option<Call<'_>> {
     let Stage::Ready(bound) = stage else {
         return None;
     };
-    bound.call().filter(|it| matches!(it.prepared.statement(), Statement::Select(_)))
+    bound
+        .call()
+        .filter(|it| matches!(it.prepared.statement(), Statement::Select(_)))
 }

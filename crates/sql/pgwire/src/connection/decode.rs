@@ -56,7 +56,10 @@ impl BoundStatement {
             bind.result_formats.check_count(columns.len(), "columns")?;
         }
         let statement = statement.clone();
-        Ok(Self { statement, parameters })
+        Ok(Self {
+            statement,
+            parameters,
+        })
     }
 
     /// What an Execute runs. `None` if the statement's text was empty.
@@ -71,7 +74,11 @@ impl BoundStatement {
 
 /// The types that a Parse gives its leading parameters, with `None` for any that is to be inferred.
 pub fn declared_types(parse: &Parse<'_>) -> Result<Vec<Option<Type>>, SqlError> {
-    parse.parameter_oids.iter().map(|&oid| declared_type(oid)).collect()
+    parse
+        .parameter_oids
+        .iter()
+        .map(|&oid| declared_type(oid))
+        .collect()
 }
 
 fn declared_type(oid: u32) -> Result<Option<Type>, SqlError> {
@@ -131,14 +138,9 @@ fn read_parameters(
 }
 
 /// Answers a Describe of a statement or a portal whose rows have these `columns`.
-pub fn describe_rows(
-    columns: Option<&[ResultColumn]>,
-    formats: &Formats,
-    replies: &mut Replies,
-) {
+pub fn describe_rows(columns: Option<&[ResultColumn]>, formats: &Formats, replies: &mut Replies) {
     match columns {
         Some(columns) => replies.row_description(columns, formats),
         None => replies.bare(Bare::NoData),
     }
 }
-

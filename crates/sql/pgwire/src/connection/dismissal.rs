@@ -13,7 +13,6 @@ use std::time::Duration;
 use base::{Instant, Timestamp};
 use engine::ast::{CursorStatement, SessionStatement, Statement};
 use engine::{Block, Prepared};
-use futures_lite::future::or;
 use types::{SqlError, SqlState};
 
 use super::Connection;
@@ -77,33 +76,21 @@ impl Dismissal {
 }
 
 impl Connection<'_> {
-    /// Waits for the client, which has been sent all of its answers.
-    pub(super) async fn next_batch(&mut self) -> Result<Batch, Error> {
-        let (host, dismissal) = (&self.service.host, &mut self.dismissal);
+    /// For a client that has been sent all of its answers. If those told it of a commit, it may now tidy up.
+    pub(super) fn begin_time_to_tidy(&mut self) {
+        let dismissal = &mut self.dismissal;
         dismissal.end_statement();
         if let commit @ Some(_) = self.session.last_commit()
             && std::mem::replace(&mut dismissal.last_commit, commit) != commit
             && self.session.block() == Block::Idle
             && !self.session.takes_replication_commands()
         {
-            dismissal.tidy_by = Some(host.now() + TIME_TO_TIDY);
-        }
-        let dismissed = self.seat.dismissed(self.session.block());
-        let expiry = self.session.expiry(&self.is_idle);
-        let dismissed = async {
-            Err(match expiry {
-                Some(expiry) => or(dismissed, expiry).await,
-                None => dismissed.await,
-            })
-        };
-        let reading = async { Ok(self.input.read_batch(|| self.is_idle.set(false)).await) };
-        match or(dismissed, reading).await {
-            Ok(batch) => batch,
-            Err(last_words) => Box::pin(self.linger(last_words)).await,
+            dismissal.tidy_by = Some(self.service.host.now() + TIME_TO_TIDY);
         }
     }
 
-    async fn linger(&mut self, last_words: SqlError) -> Result<Batch, Error> {
+    /// For an idle connection that must end. Returns a batch if one arrives while it may still tidy up.
+    pub(super) async fn linger(&mut self, last_words: SqlError) -> Result<Batch, Error> {
         let says_to_run_again = [SqlState::ADMIN_SHUTDOWN, SqlState::CONNECTION_FAILURE];
         let tidy_by = self.dismissal.tidy_by;
         let Some(tidy_by) = tidy_by.filter(|_| says_to_run_again.contains(&last_words.state))

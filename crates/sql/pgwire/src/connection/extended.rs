@@ -49,7 +49,8 @@ impl Connection<'_> {
         }
         let conversion = Conversion::From(self.output.replies.encoding);
         let columns = self.progress.portals.columns_of(&statement);
-        let decoding = async { BoundStatement::decode(&bind, &statement, columns, &style, conversion) };
+        let decoding =
+            async { BoundStatement::decode(&bind, &statement, columns, &style, conversion) };
         let bound = contained(&self.service.host, decoding).await?;
         let portal = Portal {
             formats: bind.result_formats,

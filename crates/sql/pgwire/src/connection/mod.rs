@@ -8,6 +8,7 @@ mod cursor;
 mod decode;
 mod dismissal;
 mod extended;
+mod idle;
 mod pipeline;
 mod portal;
 mod replication;
@@ -160,9 +161,6 @@ impl<'a> Connection<'a> {
     }
 
     async fn serve_batches(&mut self) -> Result<Infallible, Error> {
-        if let Some(warning) = self.session.warning_for_a_dump() {
-            self.output.replies.report(Severity::Warning, &warning);
-        }
         self.output.replies.names_arrays_of_domains = self.session.names_arrays_of_domains();
         self.say_ready();
         let (observer, turn) = (Observer::default(), self.turn.clone());
@@ -335,8 +333,9 @@ impl<'a> Connection<'a> {
 
     fn say_ready(&mut self) {
         self.close_portals_if_idle();
+        self.output.replies.encoding = self.session.encoding();
+        self.write_unsolicited();
         let replies = &mut self.output.replies;
-        replies.encoding = self.session.encoding();
         let report = |name: &str, text: &str| replies.parameter_status(name, text);
         self.session.report_variables(&mut self.reported, report);
         replies.ready(self.session.block());

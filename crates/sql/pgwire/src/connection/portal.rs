@@ -97,7 +97,9 @@ impl Portals {
             Some(Statement::Cursor(CursorStatement::Fetch(name, _))) => {
                 match &self.named.get(name.as_str())?.stage {
                     Stage::Open(cursor) => return Some(&cursor.columns),
-                    Stage::Ready(BoundStatement { statement: source, .. })
+                    Stage::Ready(BoundStatement {
+                        statement: source, ..
+                    })
                     | Stage::Ran {
                         statement: source, ..
                     } => source,
@@ -112,7 +114,9 @@ impl Portals {
     pub fn columns_in<'a>(&'a self, portal: &'a Portal) -> Option<&'a [ResultColumn]> {
         match &portal.stage {
             Stage::Open(cursor) => Some(&cursor.columns),
-            Stage::Ready(BoundStatement { statement, .. }) | Stage::Ran { statement, .. } => self.columns_of(statement),
+            Stage::Ready(BoundStatement { statement, .. }) | Stage::Ran { statement, .. } => {
+                self.columns_of(statement)
+            }
         }
     }
 

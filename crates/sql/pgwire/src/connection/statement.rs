@@ -5,9 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use base::Host;
-use engine::ast::{
-    CopyOption, Discard, Execute, Prepare, Sequel, SessionStatement, Statement,
-};
+use engine::ast::{CopyOption, Discard, Execute, Prepare, Sequel, SessionStatement, Statement};
 use engine::{Block, CommandTag, Failure, Origin, Prepared, Session, Severity};
 use futures_lite::future::or;
 use types::{SqlError, SqlState};
@@ -167,7 +165,10 @@ impl Connection<'_> {
         let stop = interruption(host, &self.seat, self.time_left());
         let resolving = self.session.resolve(execute);
         let (statement, parameters) = interruptible(host, resolving, stop, self.input).await?;
-        let bound = BoundStatement { statement, parameters };
+        let bound = BoundStatement {
+            statement,
+            parameters,
+        };
         // A driver can give any statement a name, even an EXECUTE of that name.
         let is_runnable = |it: &Call<'_>| !matches!(it.prepared.statement(), Statement::Execute(_));
         let Some(call) = bound.call().filter(is_runnable) else {

@@ -124,7 +124,9 @@ impl Connection<'_> {
         at.batch = self.input.peek_batch(at.batches_ahead).ok_or(Unexpected)?;
         at.batches_ahead += 1;
         if std::mem::take(&mut at.owes_ready) {
-            Unexpected::unless(self.session.has_reported(&self.reported))?;
+            // Only the plain path sends what must precede it, which no retry may take back.
+            let has_news = !self.session.unsolicited().is_empty();
+            Unexpected::unless(self.session.has_reported(&self.reported) && !has_news)?;
             self.output.replies.ready(Block::Idle);
         }
         Ok(Step::GoesOn)
@@ -195,16 +197,20 @@ impl Connection<'_> {
         let (before_tag, commits) = (self.output.mark(), reading.txn.block == Block::Idle);
         self.output.replies.command_complete(tag);
         // A client that streams rows may read no error behind their tag.
-        reading.at.before_commit = match commits || portal.bound.statement.description.columns.is_some() {
-            true => before_tag,
-            false => self.output.mark(),
-        };
+        reading.at.before_commit =
+            match commits || portal.bound.statement.description.columns.is_some() {
+                true => before_tag,
+                false => self.output.mark(),
+            };
         Ok(if commits { Step::Commits } else { Step::GoesOn })
     }
 
     /// Reads the next statement of a simple query.
     fn read_statement(&mut self, reading: &mut Reading, query: Query) -> Result<Step, Unexpected> {
-        let (call, formats) = (Call::from(&query.statements[query.next]), Formats::default());
+        let (call, formats) = (
+            Call::from(&query.statements[query.next]),
+            Formats::default(),
+        );
         let rows = |it: &Self| Rows::undescribed(&formats, it.session.output_style());
         let tag = self.follow(&mut reading.txn, call, rows)?;
         reading.at.before_commit = self.output.mark();

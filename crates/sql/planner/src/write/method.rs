@@ -82,8 +82,10 @@ impl Planner {
             firings,
         };
         write.route(&events, &mut self.plan_context.reentry, &catalog);
-        let blind_method =
-            blind_method.filter(|it| crate::blind::may_be_written_blind(&write.target.table) && write.may_mutate_blind(&it.mutate));
+        let blind_method = blind_method.filter(|it| {
+            crate::blind::may_be_written_blind(&write.target.table)
+                && write.may_mutate_blind(&it.mutate)
+        });
         write.blind_method = blind_method.map(Box::new);
         Ok(write)
     }

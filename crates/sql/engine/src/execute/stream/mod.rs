@@ -181,14 +181,23 @@ impl Stream {
 
     /// Reads all the rows of `part` now, and keeps them under `share`. The projections that lie above
     /// it are still worked out only as their rows are taken.
-    pub async fn read_ahead(&mut self, cx: &Context<'_>, part: &Node, share: &mut Share) -> Result<(), Failure> {
+    pub async fn read_ahead(
+        &mut self,
+        cx: &Context<'_>,
+        part: &Node,
+        share: &mut Share,
+    ) -> Result<(), Failure> {
         let mut stream = self;
         while stream.node.identity() != part.identity() {
-            stream = (stream.running(cx).and_then(Source::projected)).expect("only projections lie above it");
+            stream = (stream.running(cx).and_then(Source::projected))
+                .expect("only projections lie above it");
         }
         let (mut all, mut bytes) = (Vec::new(), 0);
         while let Some(rows) = stream.next(cx).await? {
-            bytes += rows.iter().map(|it| types::row::held_bytes(it)).sum::<usize>();
+            bytes += rows
+                .iter()
+                .map(|it| types::row::held_bytes(it))
+                .sum::<usize>();
             all.extend(rows);
             cx.hold(share, bytes)?;
         }

@@ -57,7 +57,12 @@ impl<'a> ChangeBuilder<'a> {
 
     /// The claim of a proposed row in the unique index at this `turn` among its table's arbiters. `None`
     /// if there is no such index, or the row can meet no other in it.
-    pub fn claim(self, upsert: &Upsert, turn: usize, proposed: &Admitted<'a>) -> Result<Option<Claim<'a>>, SqlError> {
+    pub fn claim(
+        self,
+        upsert: &Upsert,
+        turn: usize,
+        proposed: &Admitted<'a>,
+    ) -> Result<Option<Claim<'a>>, SqlError> {
         let Some(arbiter) = proposed.home.arbiters.get(turn).map(Option::as_ref) else {
             return Ok(None);
         };
@@ -87,7 +92,11 @@ impl Admitted<'_> {
 }
 
 /// The parameters with which `each` changes the one row that `given` names.
-pub(in crate::execute) fn parameters_for(each: &MutateEach, given: &[Value], parameters: &Parameters) -> Parameters {
+pub(in crate::execute) fn parameters_for(
+    each: &MutateEach,
+    given: &[Value],
+    parameters: &Parameters,
+) -> Parameters {
     let slots = each.slots.iter().map(|(slot, _)| *slot);
     let values = each.slots.iter().map(|(_, column)| given[*column].clone());
     with_slots(parameters, slots, values.collect())

@@ -16,9 +16,9 @@ use coordinator::Change;
 use planner::{Batch, Home, Method, NewRow, Target};
 use types::{Expr, SqlError, SqlState, Value};
 
-use super::{Admitted, Writer};
 use super::arrivals::Arrivals;
 use super::row_triggers::RowChange;
+use super::{Admitted, Writer};
 use crate::execute::{Context, Row};
 use crate::{Failure, RowSink};
 
@@ -33,10 +33,7 @@ pub(super) struct Parked {
 
 impl<'a, S: RowSink> Writer<'a, '_, S> {
     /// The row that is to be inserted, unless a trigger has said to leave it out.
-    pub(super) async fn admit_new(
-        &self,
-        values: Row,
-    ) -> Result<Option<Admitted<'a>>, Failure> {
+    pub(super) async fn admit_new(&self, values: Row) -> Result<Option<Admitted<'a>>, Failure> {
         if !self.is_reentrant() {
             return Ok(Some(self.builder().admit(self.cx.services(), values)?));
         }
@@ -61,7 +58,10 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
             return Ok(None);
         };
         self.keep_from_other_writes(&admitted.row)?;
-        let (home, new) = (admitted.home, admitted.insert(&[], &mut self.effects.batch)?);
+        let (home, new) = (
+            admitted.home,
+            admitted.insert(&[], &mut self.effects.batch)?,
+        );
         self.note_inserted(home, new).await.map(Some)
     }
 
@@ -157,7 +157,8 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
             return Ok(None);
         };
         self.keep_from_other_writes(&moved.row)?;
-        self.note_keys((from, old), (moved.home, &moved.row.values)).await?;
+        self.note_keys((from, old), (moved.home, &moved.row.values))
+            .await?;
         let (to, new) = (moved.home, moved.insert(&[], &mut self.effects.arrivals)?);
         self.note_inserted(to, new).await.map(Some)
     }

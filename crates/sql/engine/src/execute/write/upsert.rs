@@ -15,9 +15,9 @@ use coordinator::{Aim, Blind, Change, Isolation, Mode, TxnError, Upserts, Writte
 use planner::{Batch, Upsert};
 use types::{SqlError, SqlState, row};
 
+use super::after_statement::HeldChange;
 use super::builder::Claim;
 use super::{Admitted, Writer};
-use super::after_statement::HeldChange;
 use crate::execute::Row;
 use crate::{Failure, RowSink};
 
@@ -153,7 +153,9 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         // These come after the updates, which may vacate keys of theirs that no arbiter judges.
         for winner in winners {
             let home = winner.new.home;
-            let row = winner.new.insert(&winner.claimed, &mut self.effects.batch)?;
+            let row = winner
+                .new
+                .insert(&winner.claimed, &mut self.effects.batch)?;
             let row = self.note_inserted(home, row).await?;
             outcomes.push((winner.place, self.with_xmax(row, 0)));
             if self.is_full() {
@@ -182,7 +184,12 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         };
         let mut retaken = HashSet::default();
         for proposal in proposals.iter_mut().filter(|it| it.obstacle.is_none()) {
-            let Some(Claim { arbiter, key, change }) = self.builder().claim(upsert, turn, &proposal.new)? else {
+            let Some(Claim {
+                arbiter,
+                key,
+                change,
+            }) = self.builder().claim(upsert, turn, &proposal.new)?
+            else {
                 continue;
             };
             if arbiter.is_none() {
@@ -241,8 +248,11 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
             unsettled.extend(proposal.claimed.iter().cloned());
             if unsettled.contains(&obstacle.key) {
                 for arbiter in proposal.new.home.arbiters {
-                    let claim =
-                        Upsert::claim(proposal.new.home.target, arbiter.as_ref(), &proposal.new.row)?;
+                    let claim = Upsert::claim(
+                        proposal.new.home.target,
+                        arbiter.as_ref(),
+                        &proposal.new.row,
+                    )?;
                     contested.extend(claim.map(|(key, _)| key));
                 }
             } else if let (Some(_), Some(index), Some(entry)) =
@@ -316,7 +326,9 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
             match row {
                 Some(row) => met.push((
                     proposal.place,
-                    [row, proposal.new.row.values].map(|it| home.named(it)).concat(),
+                    [row, proposal.new.row.values]
+                        .map(|it| home.named(it))
+                        .concat(),
                 )),
                 None => {
                     base::rare!("sql: the row in an upsert's way goes before it is locked");

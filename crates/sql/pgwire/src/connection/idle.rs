@@ -1,0 +1,73 @@
+//! Waits for a client's next batch. Meanwhile it may be sent unsolicited messages, or be dismissed.
+
+use std::future::pending;
+
+use engine::{Block, Severity, Unsolicited};
+use futures_lite::future::or;
+use types::SqlError;
+
+use super::Connection;
+use crate::error::Error;
+use crate::wire::Batch;
+
+/// What ends a wait for the client.
+enum Event {
+    Batch(Result<Batch, Error>),
+    /// The session has a message for its client.
+    Unsolicited,
+    /// The connection must end, with this error as its last words.
+    Dismissed(SqlError),
+}
+
+impl Connection<'_> {
+    /// Waits for the client, which has been sent all of its answers.
+    pub(super) async fn next_batch(&mut self) -> Result<Batch, Error> {
+        self.begin_time_to_tidy();
+        loop {
+            match self.next_event().await {
+                Event::Batch(batch) => return batch,
+                Event::Unsolicited => {
+                    self.write_unsolicited();
+                    Box::pin(self.seat.unless_expelled(self.output.flush())).await?;
+                }
+                Event::Dismissed(last_words) => return Box::pin(self.linger(last_words)).await,
+            }
+        }
+    }
+
+    async fn next_event(&mut self) -> Event {
+        let (session, block) = (&self.session, self.session.block());
+        let (dismissed, expiry) = (self.seat.dismissed(block), session.expiry(&self.is_idle));
+        let dismissed = async {
+            Event::Dismissed(match expiry {
+                Some(expiry) => or(dismissed, expiry).await,
+                None => dismissed.await,
+            })
+        };
+        let reading =
+            async { Event::Batch(self.input.read_batch(|| self.is_idle.set(false)).await) };
+        let unsolicited = async {
+            match block {
+                Block::Idle => session.unsolicited().arrival().await,
+                Block::Implicit | Block::Explicit | Block::Failed => pending().await,
+            }
+            Event::Unsolicited
+        };
+        or(dismissed, or(reading, unsolicited)).await
+    }
+
+    /// Moves the session's unsolicited messages to the output, unless it is in a transaction. No retry
+    /// can reach back past this, since none outlasts its batch.
+    pub(super) fn write_unsolicited(&mut self) {
+        if self.session.block() != Block::Idle {
+            return;
+        }
+        for message in self.session.unsolicited().take() {
+            match message {
+                Unsolicited::Warning(warning) => {
+                    self.output.replies.report(Severity::Warning, &warning)
+                }
+            }
+        }
+    }
+}

@@ -3,6 +3,7 @@
 //! | model | covers |
 //! |---|---|
 //! | [`commit`] | prepares, the oracle's log of decisions, readers, leases and watches |
+//! | [`coordinator`] | the database's own commit machine, with refusals, proxies and late messages |
 //! | [`standby`] | a standby's direct answer to a coordinator, with elections and an old disk |
 //! | [`gaps`] | the timestamps that the oracle leaves below a commit, for its changes |
 //! | [`row`] | one row's additions and spills, through elections, handovers and splits |
@@ -26,10 +27,11 @@
 //! | [`upgrade`] | finalizing a rolling upgrade, while nodes go back |
 //!
 //! The tests search the small scenarios, and drop each rule in turn to see a promise break. The example
-//! `search` runs the large ones. This crate shares no protocol code with the database, so a change to
-//! a protocol must be made here too.
+//! `search` runs the large ones. Only [`coordinator`] runs code of the database, so a change to any
+//! other protocol must be made here too.
 
 pub mod commit;
+pub mod coordinator;
 #[cfg(test)]
 mod decision_tests;
 pub mod fence;

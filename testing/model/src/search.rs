@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use base::HashMap;
 
 pub trait Model: Sync {
-    type State: Copy + Hash + Send + Sync;
+    type State: Clone + Hash + Send + Sync;
     type Step: Debug + Copy;
     fn initial(&self) -> Self::State;
     fn steps(&self, state: &Self::State, next: &mut impl FnMut(Self::Step, Self::State));

@@ -33,7 +33,7 @@ impl From<Unavailable> for NoTicket {
 }
 
 /// A request to commit a transaction whose prepares have all been acknowledged.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Decision {
     pub ticket: Ticket,
     /// The only epoch in which the transaction may commit, if it depends on the catalog.
@@ -67,7 +67,7 @@ impl Decision {
 }
 
 /// What shards said as they verified a serializable transaction's reads.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Reads {
     pub snapshot: Timestamp,
     /// The transactions that had prepared writes to what was read. The reader is aborted if one of

@@ -6,13 +6,13 @@
 //! Waking another thread costs a system call, so a turn's transactions cross together, and so do a
 //! turn's outcomes. Each transaction goes back with its outcome, to be freed where it was made.
 
-use std::future::pending;
+use std::future;
 use std::rc::Rc;
 
 use base::waiting::Observer;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::blind::Committer;
+use crate::blind::PendingCommits;
 use crate::draw_queue::DrawQueue;
 use crate::gathering::Gathering;
 use crate::{Blind, BlindCommit, BlindError, Coordinator, Timeouts};
@@ -50,7 +50,7 @@ impl Coordinator {
     pub fn open_commit_queue(&self) -> CommitQueue {
         let (sender, mut handed_in) = mpsc::unbounded_channel();
         let commit_queue = CommitQueue(sender, self.draw_queue());
-        let committer = Committer::start(self);
+        let pending = PendingCommits::start(self);
         let (host, mut threads) = (self.0.host.clone(), Vec::<(WayBack, _)>::new());
         self.0.host.spawn(async move {
             while let Some((jobs, way_back)) = handed_in.recv().await {
@@ -67,7 +67,7 @@ impl Coordinator {
                 Blind::prefetch_all(jobs.iter().map(|it| &it.blind));
                 for job in jobs {
                     let outcomes = threads[thread].1.clone();
-                    committer.admit(Queued { job, outcomes }, now);
+                    pending.admit(Queued { job, outcomes }, now);
                 }
             }
         });
@@ -108,7 +108,7 @@ impl Coordinator {
         match outcome.await {
             Ok(outcome) => outcome,
             // The process is ending. No statement may be answered, since any of them may have failed.
-            Err(_) => pending().await,
+            Err(_) => future::pending().await,
         }
     }
 }

@@ -29,7 +29,7 @@ pub fn locked_timeout(oracle: &oracle::Client) -> Duration {
         return LOCKED_TIMEOUT;
     }
     let left = LOCKED_TIMEOUT.saturating_sub(oracle.lost_for());
-    left.max(crate::commit::KEEP_ALIVE_TIMEOUT)
+    left.max(crate::commit_driver::KEEP_ALIVE_TIMEOUT)
 }
 
 #[derive(Clone)]

@@ -70,7 +70,7 @@ impl Transaction {
             }
         };
         let (answers, mut users) = join(at_shards, at_threads).await;
-        for (named, has_brief) in answers? {
+        for (_, (named, has_brief)) in answers? {
             users.add(Users { named, has_brief });
         }
         Ok(users)

@@ -52,15 +52,15 @@ where
     }
 }
 
-/// Puts the same request to every shard that holds any of `slots`.
+/// Puts the same request to every shard that holds any of `slots`. Each answer comes with its shard's slots.
 pub async fn tell_all<V: Verb + Clone>(
     router: &Router,
     slots: SlotRange,
     verb: V,
-) -> Result<Vec<V::Answer>, Refusal> {
-    let tell = |route| {
+) -> Result<Vec<(SlotRange, V::Answer)>, Refusal> {
+    let tell = |route: Route| {
         let verb = verb.clone();
-        async move { router.call(&ToShard { route, verb }).await }
+        async move { Ok((route.slots, router.call(&ToShard { route, verb }).await?)) }
     };
     let route = router.route(slots.first);
     if slots.last <= route.slots.last {

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use oracle::{CatalogEpoch, Stamp};
 use protocol::{
-    Aim, Caller, Change, KeepAlive, OnConflict, Principals, Refusal, Route, ToShard, Verb, Write,
-    WriteBasis, Written, Wrote,
+    Aim, Caller, Change, Finish, KeepAlive, OnConflict, Principals, Refusal, Route, ToShard, Verb,
+    Write, WriteBasis, Written, Wrote,
 };
 
 use smallvec::SmallVec;
@@ -21,8 +21,8 @@ use types::{ColumnSet, SqlError, SqlState};
 
 use crate::change_log::ChangeLog;
 use crate::commit::Reach;
+use crate::commit_driver::tell_shards;
 use crate::coordinator::Shared;
-use crate::ending::Phase;
 use crate::found::Terms;
 use crate::pieces::Fate;
 use crate::predecessor::Inheritance;
@@ -84,7 +84,6 @@ pub struct Transaction {
     written_tables: SmallVec<[TableId; 4]>,
     /// The transaction of which this is a retry.
     pub(crate) predecessor: Option<Inheritance>,
-    pub(crate) phase: Phase,
 }
 
 impl Transaction {
@@ -126,7 +125,6 @@ impl Transaction {
             reach: Reach::Rows,
             written_tables: SmallVec::new(),
             predecessor: None,
-            phase: Phase::Running,
         }
     }
 
@@ -561,6 +559,23 @@ impl Transaction {
         let mut writers = self.shared.writers.borrow_mut();
         let enlisted = writers.entry(self.id).or_default();
         enlisted.extend(ranges.filter(|new| self.progress.get(*new).is_none()));
+    }
+
+    /// Rolls it back at its shards, as dropping it would. It is then good only for a retry.
+    pub fn release(&mut self) {
+        self.delist(Some(Finish::rollback(self.id)));
+    }
+
+    /// Stops keeping it alive, and sends `finish` to the shards that it has enlisted. Later calls do nothing.
+    pub(crate) fn delist(&self, finish: Option<Finish>) {
+        let enlisted = self.shared.writers.borrow_mut().remove(&self.id);
+        tell_shards(&self.shared.router, finish, enlisted.into_iter().flatten());
+    }
+}
+
+impl Drop for Transaction {
+    fn drop(&mut self) {
+        self.release();
     }
 }
 

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use base::{GroupId, Key, Limits, Timestamp, TxnId};
-use oracle::{Position, Ticket};
+use base::{Key, Limits, Timestamp, TxnId};
+use commit_machine::{Finish, Prepared};
+use oracle::Ticket;
 use rpc::Method;
 use serde::{Deserialize, Serialize};
 
@@ -17,18 +18,6 @@ pub struct Prepare {
     /// The name under which the oracle will log its decision.
     pub ticket: Ticket,
     pub progress: Progress,
-}
-
-/// What a shard that has prepared needs the oracle to know.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Prepared {
-    /// The latest commit or snapshot that the shard has seen. Only an oracle that has been given up
-    /// can issue a lower timestamp afterwards.
-    pub latest_seen: Timestamp,
-    /// A copy of this group has the writes if its log reaches this far.
-    pub logged: (GroupId, Position),
-    /// Those who have a [`Watch`] on any of the rows, and so must not commit after this transaction.
-    pub watchers: Vec<Ticket>,
 }
 
 impl Verb for Prepare {
@@ -115,22 +104,6 @@ pub struct RenewWatch {
 impl Verb for RenewWatch {
     type Answer = ();
     const METHOD: Method = Method::RenewWatch;
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Outcome {
-    Committed(Timestamp),
-    Aborted,
-}
-
-/// Tells a shard how a transaction ended. If this is lost, the shard asks the oracle.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Finish {
-    pub txn: TxnId,
-    pub outcome: Outcome,
-    /// A copy of the oracle has the decision if its log reaches this far. An abort needs no record,
-    /// unless a commit was asked for.
-    pub recorded: Option<Position>,
 }
 
 impl Verb for Finish {

@@ -25,9 +25,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use types::{ColumnSet, Increment, Selected, SqlError, SqlState};
 
-pub use self::commit::{
-    Backdated, Finish, Fused, Outcome, Prepare, Prepared, RenewWatch, Watch, Watched,
-};
+pub use commit_machine::{Finish, Outcome, Prepared};
+
+pub use self::commit::{Backdated, Fused, Prepare, RenewWatch, Watch, Watched};
 pub use self::export::{Export, Exported};
 pub use self::lane::{BulkLane, Room};
 pub use self::packed::PackedSelection;

@@ -9,7 +9,7 @@ use base::waiting::observed_by;
 use futures_lite::future::or;
 use protocol::{WriteBasis, Written};
 
-use super::{Blind, BlindCommit, BlindError, NEEDS_SNAPSHOT, conclude, refuse_new_schema};
+use super::{Blind, BlindCommit, BlindError, refuse_new_schema};
 use crate::commit_queue::{Job, Queued};
 use crate::{CancelFlag, Coordinator, Transaction, TxnError};
 
@@ -43,9 +43,15 @@ impl Coordinator {
         let writing = self.before(deadline, &timeouts.cancel, self.write_in_order(blind));
         let (transaction, written) = writing.await??;
         let committed = transaction.commit_checked(async |_| refuse_new_schema());
-        let committed = committed.await.and_then(|at| at.ok_or(NEEDS_SNAPSHOT));
-        let echoes = written.iter().filter_map(super::echo_in);
-        conclude(committed, echoes.collect())
+        let echoes = || written.iter().filter_map(super::echo_in).collect();
+        match committed.await {
+            Ok(Some(timestamp)) => Ok(BlindCommit {
+                timestamp,
+                echoes: echoes(),
+            }),
+            Err(TxnError::OutcomeUnknown) => Err(BlindError::OutcomeUnknown(echoes())),
+            Ok(None) | Err(_) => Err(BlindError::NeedsSnapshot),
+        }
     }
 
     /// An error is confirmed by no commit, so it rests on a fresh timestamp: that checks the

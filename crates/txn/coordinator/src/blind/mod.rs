@@ -16,10 +16,10 @@
 //! One that has drawn a number after a change has its locks [backdated](Backdated). It cannot be
 //! committed in order, since its numbers would be stale once it had waited.
 
-mod at_once;
-mod flight;
+mod fused;
 mod group;
 mod in_order;
+mod pending_commit;
 mod proxies;
 mod waves;
 
@@ -33,7 +33,7 @@ use oracle::{CatalogEpoch, Stamp};
 use protocol::{Aim, Backdated, Change, IfHeld, Mode, WriteBasis, Written};
 use types::Echo;
 
-pub(crate) use self::at_once::Committer;
+pub(crate) use self::fused::PendingCommits;
 pub use self::group::Group;
 pub(crate) use self::waves::Waves;
 pub use self::waves::{AddedRows, Rank};
@@ -257,17 +257,6 @@ fn refuse_new_schema() -> Result<(), TxnError> {
     }
     base::rare!("txn: the schema changed under a blind transaction");
     Err(NEEDS_SNAPSHOT)
-}
-
-fn conclude(
-    decision: Result<Timestamp, TxnError>,
-    echoes: Vec<Bytes>,
-) -> Result<BlindCommit, BlindError> {
-    match decision {
-        Ok(timestamp) => Ok(BlindCommit { timestamp, echoes }),
-        Err(TxnError::OutcomeUnknown) => Err(BlindError::OutcomeUnknown(echoes)),
-        Err(_) => Err(BlindError::NeedsSnapshot),
-    }
 }
 
 /// Whether it leaves a row that nobody else can delete, so that a child needs no lock on that.

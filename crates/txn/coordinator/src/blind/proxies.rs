@@ -13,13 +13,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{HashMap, Instant, Key, SharedCell, SlotRange, Timestamp, TxnId};
-use oracle::{SPARE_LIFE, Ticket};
-use protocol::{Backdated, Change, Fused, Outcome, Prepared};
+use commit_machine::{Action, Commit, Event, Loan, Promise};
+use oracle::SPARE_LIFE;
+use protocol::{Backdated, Change, Fused};
 use smallvec::SmallVec;
 
 use super::Blind;
+use crate::commit_driver::{drive, tell_shards};
 use crate::coordinator::Shared;
-use crate::ending::Phase;
 
 /// For how long a proxy takes new children, and for how long a parent's uses are counted.
 const LIFE: Duration = Duration::from_millis(100);
@@ -46,9 +47,11 @@ struct HotParent {
 /// It is aborted once it has been replaced, and its last child has ended.
 pub struct Proxy {
     shared: Rc<Shared>,
+    /// The parent's slot.
     slots: SlotRange,
-    pub ticket: Ticket,
-    pub prepared: Prepared,
+    commit: Commit,
+    /// What its children rely on.
+    pub loan: Loan,
     /// To when its lock is backdated.
     since: Timestamp,
 }
@@ -166,18 +169,22 @@ impl Proxy {
                 proxy: None,
             }),
         };
+        let mut commit = Commit::of_proxy(txn);
+        let _wait = commit.await_promises([slots]);
         let call = shared.router.call_at(parent.slot(), verb);
         let Ok(Ok((_, prepared))) = shared.host.timeout(LIFE, call).await else {
-            Phase::Preparing.tell_shards(&shared.router, txn, [slots].into_iter());
+            tell_shards(&shared.router, commit.finish(), [slots]);
             return None;
         };
+        let action = commit.step(Event::Promised(slots, Promise::Logged(prepared)));
+        assert_eq!(action, Action::Lend);
         base::rare!("txn: a proxy locks a hot parent");
         let shared = shared.clone();
         Some(Self {
             shared,
             slots,
-            ticket,
-            prepared,
+            loan: commit.loan(),
+            commit,
             since,
         })
     }
@@ -186,12 +193,11 @@ impl Proxy {
 impl Drop for Proxy {
     /// The oracle must hear first, since a child's decision may still be on its way there.
     fn drop(&mut self) {
-        let (shared, ticket, slots) = (self.shared.clone(), self.ticket, [self.slots]);
+        let (shared, mut commit, slots) = (self.shared.clone(), self.commit.clone(), self.slots);
         self.shared.host.spawn(async move {
-            if shared.oracle.abort(ticket).await.is_ok() {
-                let aborted = Phase::Decided(Outcome::Aborted, shared.oracle.position());
-                aborted.tell_shards(&shared.router, TxnId(ticket.0), slots.into_iter());
-            }
+            let action = commit.step(Event::GaveUp);
+            drive(&shared.oracle, &mut commit, action).await;
+            tell_shards(&shared.router, commit.finish(), [slots]);
         });
     }
 }

@@ -18,13 +18,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{HashMap, Instant, Key, SharedCell, Signal, SlotRange, TxnId};
+use commit_machine::{Action, Commit, Event, Loan};
 use futures_lite::future::{or, zip};
-use oracle::{Decision, Stamp, Ticket};
+use oracle::{Stamp, Ticket};
 use protocol::{Aim, Change, IfHeld, Lock, Mode, WriteBasis, Written};
 use smallvec::SmallVec;
 use types::Echo;
 
 use super::{Blind, takes_a_turn};
+use crate::commit::Committing;
+use crate::commit_driver::drive;
 use crate::draw_queue::Job;
 use crate::{Coordinator, Transaction};
 
@@ -71,8 +74,8 @@ struct Wave {
     changed: Signal,
 }
 
-/// Is given what to add to its decision, or `None` if it must not commit.
-type Proceed = Box<dyn FnOnce(Option<&Decision>)>;
+/// Lets a member ask for its commit, relying on the proxy's loan. With `None` it must give up.
+type Proceed = Box<dyn FnOnce(Option<&Loan>)>;
 
 enum Member {
     Expected,
@@ -169,14 +172,14 @@ impl Wave {
         .await;
     }
 
-    /// Lets the members that have prepared proceed, on the terms of a proxy that has. The others are too late.
-    fn proceed(&self, mut terms: Option<Decision>) {
+    /// Lets the members that have prepared proceed, on the loan of a proxy that has. The others are too late.
+    fn proceed(&self, mut loan: Option<Loan>) {
         let count = self.members.borrow().len();
         for place in 0..count {
             if let Member::Prepared(ticket, proceed) = self.replace(place, Member::Gone) {
                 self.replace(place, Member::Deciding);
-                proceed(terms.as_ref());
-                terms.iter_mut().for_each(|it| it.watchers.push(ticket));
+                proceed(loan.as_ref());
+                loan.iter_mut().for_each(|it| it.order_after(ticket));
             }
         }
     }
@@ -274,7 +277,7 @@ impl Coordinator {
         }
     }
 
-    async fn run_wave(self, mut proxy: Transaction, jobs: Vec<Job>) {
+    async fn run_wave(self, proxy: Transaction, jobs: Vec<Job>) {
         base::rare!("txn: a wave takes a turn at a crowded row");
         let (host, running, id) = (&self.0.host, &self.0.waves.running, proxy.id());
         let wave = Rc::new(Wave {
@@ -283,13 +286,16 @@ impl Coordinator {
         });
         running.borrow_mut().insert(id, wave.clone());
         host.spawn(self.clone().draw_for(jobs, Some(id)));
-        let preparing = host.timeout(MEMBER_TIMEOUT, proxy.prepare_as_a_proxy());
+        let mut proxy = Committing::new(&proxy, Commit::of_proxy(id));
+        let preparing = host.timeout(MEMBER_TIMEOUT, proxy.prepare());
         let gathering = wave.until_none_is(|it| matches!(it, Member::Expected));
-        let (terms, _some_are_late) = zip(preparing, host.timeout(MEMBER_TIMEOUT, gathering)).await;
-        wave.proceed(terms.ok().and_then(Result::ok));
+        let (action, _some_are_late) =
+            zip(preparing, host.timeout(MEMBER_TIMEOUT, gathering)).await;
+        wave.proceed(matches!(action, Ok(Ok(Action::Lend))).then(|| proxy.commit.loan()));
         let deciding = wave.until_none_is(|it| matches!(it, Member::Deciding));
         let _or_they_are_aborted = host.timeout(MEMBER_TIMEOUT, deciding).await;
         running.borrow_mut().remove(&id);
-        proxy.abort_as_a_proxy().await;
+        let action = proxy.commit.step(Event::GaveUp);
+        drive(&self.0.oracle, &mut proxy, action).await;
     }
 }

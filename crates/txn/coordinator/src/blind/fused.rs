@@ -1,36 +1,35 @@
-//! Commits blind transactions at once, in batches that run to completion.
+//! Gets write sets their promises with one *fused* request to each shard, which locks, changes and prepares.
 //!
 //! ```text
-//! admit --> scatter --> note_answer, for each shard --> decide --> note_outcome
+//! admit --> scatter --> note_answer, for each shard --> decide --> conclude
 //!              ^------ a split ---'   '--- a refusal: run in order
 //! ```
 //!
-//! Each step is synchronous, and between steps a transaction is only a [`Flight`] in a slab. One task
-//! takes all the shards' replies, one sweep stands for all the timers, and a turn's decisions share a
-//! task. Only what is unusual gets a task of its own: a ticket that is not at hand, or a request that
-//! is bulky or must be repeated. Each such task ends by calling the same next step.
+//! Each step is synchronous, and between steps a transaction is only a [`PendingCommit`] in a slab. One
+//! task takes all the shards' replies, one sweep stands for all the timers, and a turn's decisions share
+//! a task. Only what is unusual gets a task of its own: a ticket that is not at hand, a request that is
+//! bulky or must be repeated, or a commit that the oracle refuses.
 
 use std::cell::Cell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use base::{Instant, Key, SharedCell, TxnId};
+use commit_machine::{Action, Commit, Doubt, Ending, Loan, Premises};
 use futures_lite::future::or;
-use oracle::{Decision, Unavailable, Verdict};
 use protocol::{Change, Fused, Refusal, Route, ToShard, Verb, are_bulky};
 use rpc::{CallError, Replies, Tag};
 use slab::Slab;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
-use super::flight::{Call, Flight, Share};
+use super::pending_commit::{Call, PendingCommit, Share};
 use super::proxies::Proxies;
-use super::{BlindError, conclude, refuse_new_schema};
+use super::{BlindCommit, BlindError, refuse_new_schema};
 use crate::Coordinator;
-use crate::commit::outcome_of;
+use crate::commit_driver::{CommitOwner, ask_to_commit, drive};
 use crate::commit_queue::Queued;
 use crate::coordinator::Shared;
-use crate::ending::Phase;
 use crate::gathering::Gathering;
 
 /// How long one may take to prepare. No timeout interrupts its decision, and shards forget its name.
@@ -40,26 +39,28 @@ const SWEEP_EVERY: Duration = Duration::from_millis(10);
 
 type Answer = Result<<Fused as Verb>::Answer, Refusal>;
 
-pub struct Committer {
+/// The write sets that one commit queue is committing.
+pub struct PendingCommits {
     coordinator: Coordinator,
-    flights: SharedCell<Slab<Flight>>,
+    slab: SharedCell<Slab<PendingCommit>>,
+    /// See [`PendingCommit::serial`].
     last_serial: Cell<u64>,
     replies: Replies<ToShard<Fused>>,
-    /// The flights that have prepared at all of their shards in this turn.
+    /// The records that have prepared at all of their shards in this turn.
     prepared: Rc<Gathering<usize>>,
     is_sweeping: Cell<bool>,
     proxies: Rc<Proxies>,
 }
 
-impl Committer {
+impl PendingCommits {
     pub fn start(coordinator: &Coordinator) -> Rc<Self> {
         let host = &coordinator.0.host;
-        let committer = Rc::new_cyclic(|this: &Weak<Self>| {
+        let commits = Rc::new_cyclic(|this: &Weak<Self>| {
             let this = this.clone();
             let decide = move |places| this.upgrade().expect("its task keeps it").decide(places);
             Self {
                 coordinator: coordinator.clone(),
-                flights: SharedCell::default(),
+                slab: SharedCell::default(),
                 last_serial: Cell::default(),
                 replies: Replies::default(),
                 prepared: Gathering::start(host, decide),
@@ -67,13 +68,13 @@ impl Committer {
                 proxies: Proxies::new(&coordinator.0),
             }
         });
-        let this = committer.clone();
+        let this = commits.clone();
         host.spawn(async move {
             this.replies
                 .for_each(|tag, it| this.note_reply(tag, it))
                 .await
         });
-        committer
+        commits
     }
 
     fn shared(&self) -> &Shared {
@@ -87,7 +88,7 @@ impl Committer {
             return queued.answer(Err(BlindError::TimedOut));
         }
         match self.shared().oracle.spare_ticket() {
-            Some(ticket) => self.launch(Flight::new(queued, ticket, now, deadline)),
+            Some(ticket) => self.launch(PendingCommit::new(queued, ticket, now, deadline)),
             None => (self.shared().host).spawn(self.clone().await_ticket(queued, deadline)),
         }
     }
@@ -99,18 +100,23 @@ impl Committer {
             .before(deadline, cancel, shared.oracle.ticket()))
         .await
         {
-            Ok(Ok(ticket)) => self.launch(Flight::new(queued, ticket, shared.host.now(), deadline)),
+            Ok(Ok(ticket)) => self.launch(PendingCommit::new(
+                queued,
+                ticket,
+                shared.host.now(),
+                deadline,
+            )),
             Ok(Err(_)) => queued.answer(Err(BlindError::NeedsSnapshot)),
             Err(timed_out) => queued.answer(Err(timed_out)),
         }
     }
 
-    fn launch(self: &Rc<Self>, mut flight: Flight) {
+    fn launch(self: &Rc<Self>, mut pending: PendingCommit) {
         if let Some(recent) = self.shared().oracle.spare() {
-            flight.seniority = TxnId(recent.timestamp);
+            pending.seniority = TxnId(recent.timestamp);
         }
-        flight.delegate(&self.proxies);
-        let place = self.flights.borrow_mut().insert(flight);
+        pending.delegate(&self.proxies);
+        let place = self.slab.borrow_mut().insert(pending);
         self.scatter(place);
         if !self.is_sweeping.replace(true) {
             self.shared().host.spawn(self.clone().sweep());
@@ -120,37 +126,37 @@ impl Committer {
     /// Sends each shard its one message.
     fn scatter(self: &Rc<Self>, record: usize) {
         let (router, limits) = (&self.shared().router, self.shared().host.limits());
-        let flight = &mut self.flights.borrow_mut()[record];
+        let pending = &mut self.slab.borrow_mut()[record];
         let mut routes = SmallVec::<[Route; 16]>::new();
-        for (key, _) in flight.queued.job.blind.rounds.iter().flatten() {
+        for (key, _) in pending.queued.job.blind.rounds.iter().flatten() {
             if !routes.iter().any(|it| it.slots.contains(key.slot())) {
                 routes.push(router.route(key.slot()));
             }
         }
         self.last_serial.update(|it| it + 1);
         let serial = self.last_serial.get();
-        flight.begin_scattering(serial, routes.len());
+        pending.begin_scattering(serial, &routes);
         for route in routes {
-            let part = flight.shares.len();
+            let part = pending.shares.len();
             let tag = Tag {
                 record,
                 serial,
                 part,
             };
-            let verb: Fused<SmallVec<[_; 16]>> = request(flight, route, |change| change);
+            let verb: Fused<SmallVec<[_; 16]>> = request(pending, route, |change| change);
             let is_batched =
                 record < limits.batch_requests && !are_bulky(verb.changes.iter().copied(), limits);
             let posted = is_batched.then(|| router.post(route, verb, &self.replies, tag));
             let call = match posted.flatten() {
                 Some(link) => Call::Posted(link),
-                None => self.call_in_task(flight, route, tag),
+                None => self.call_in_task(pending, route, tag),
             };
-            flight.shares.push(Share { route, call });
+            pending.shares.push(Share { route, call });
         }
     }
 
-    fn call_in_task(self: &Rc<Self>, flight: &Flight, route: Route, tag: Tag) -> Call {
-        let (this, verb) = (self.clone(), request(flight, route, Clone::clone));
+    fn call_in_task(self: &Rc<Self>, pending: &PendingCommit, route: Route, tag: Tag) -> Call {
+        let (this, verb) = (self.clone(), request(pending, route, Clone::clone));
         let (_line, dropped) = oneshot::channel();
         let calling = async move {
             let answer = this
@@ -165,21 +171,21 @@ impl Committer {
     }
 
     fn note_reply(self: &Rc<Self>, tag: Tag, reply: Result<Answer, CallError>) {
-        let mut flights = self.flights.borrow_mut();
-        let is_meant = |it: &&mut Flight| {
+        let mut slab = self.slab.borrow_mut();
+        let is_meant = |it: &&mut PendingCommit| {
             it.serial == tag.serial || base::planted!("heed-a-reply-to-an-earlier-flight")
         };
-        if let Some(flight) = flights.get_mut(tag.record).filter(is_meant)
+        if let Some(pending) = slab.get_mut(tag.record).filter(is_meant)
             && let Some(Share {
                 route,
                 call: Call::Posted(link),
-            }) = flight.shares.get(tag.part)
+            }) = pending.shares.get(tag.part)
         {
             let Some(answer) = self.shared().router.heed(*route, link, reply) else {
-                flight.shares[tag.part].call = self.call_in_task(flight, *route, tag);
+                pending.shares[tag.part].call = self.call_in_task(pending, *route, tag);
                 return;
             };
-            drop(flights);
+            drop(slab);
             self.note_answer(tag, answer);
         }
     }
@@ -187,7 +193,8 @@ impl Committer {
     fn note_answer(self: &Rc<Self>, Tag { record, part, .. }: Tag, answer: Answer) {
         match answer {
             Ok((written, prepared)) => {
-                if self.flights.borrow_mut()[record].note_prepared(part, &written, prepared) {
+                let action = self.slab.borrow_mut()[record].note_prepared(part, &written, prepared);
+                if action == Action::Validate(Doubt::Unasked) {
                     self.note_all_prepared(record);
                 }
             }
@@ -200,121 +207,116 @@ impl Committer {
                 .queued
                 .answer(Err(BlindError::Mispredicted)),
             Err(refusal) => {
-                let flight = self.end(record);
-                if flight.queued.job.blind.is_backdated() {
+                let pending = self.end(record);
+                if pending.queued.job.blind.is_backdated() {
                     if matches!(refusal, Refusal::Busy) {
                         let (slots, now) =
-                            (flight.shares[part].route.slots, self.shared().host.now());
-                        (self.shared().waves).note_refusal(&flight.queued.job.blind, slots, now);
+                            (pending.shares[part].route.slots, self.shared().host.now());
+                        (self.shared().waves).note_refusal(&pending.queued.job.blind, slots, now);
                     }
-                    return flight.queued.answer(Err(match refusal {
+                    return pending.queued.answer(Err(match refusal {
                         Refusal::Busy => BlindError::Overtaken,
                         _ => BlindError::NeedsSnapshot,
                     }));
                 }
-                if flight.queued.job.blind.is_group() && !base::planted!("queue-as-a-group") {
-                    return flight.queued.answer(Err(BlindError::NeedsSnapshot));
+                if pending.queued.job.blind.is_group() && !base::planted!("queue-as-a-group") {
+                    return pending.queued.answer(Err(BlindError::NeedsSnapshot));
                 }
-                let deadline = flight.deadline;
+                let deadline = pending.deadline;
                 self.coordinator
-                    .run_in_order(flight.into_queued(), deadline);
+                    .run_in_order(pending.into_queued(), deadline);
             }
         }
     }
 
     fn note_all_prepared(self: &Rc<Self>, record: usize) {
         let (rank, ticket, serial) = {
-            let flight = &self.flights.borrow()[record];
+            let pending = &self.slab.borrow()[record];
             (
-                flight.queued.job.blind.rank,
-                flight.decision.ticket,
-                flight.serial,
+                pending.queued.job.blind.rank,
+                pending.commit.ticket(),
+                pending.serial,
             )
         };
         let Some(rank) = rank.filter(|_| !base::planted!("decide-a-wave-in-any-order")) else {
-            return self.ask_to_commit(record);
+            return self.queue_for_decision(record);
         };
         let this = self.clone();
-        let proceed = move |terms: Option<&Decision>| {
+        let proceed = move |loan: Option<&Loan>| {
             if this
-                .flights
+                .slab
                 .borrow()
                 .get(record)
                 .is_none_or(|it| it.serial != serial)
             {
                 return;
             }
-            let Some(terms) = terms else {
+            let Some(loan) = loan else {
                 return this.end(record).queued.answer(Err(BlindError::Overtaken));
             };
-            this.flights.borrow_mut()[record].accept(terms);
-            this.ask_to_commit(record);
+            this.slab.borrow_mut()[record].commit.rely_on(loan);
+            this.queue_for_decision(record);
         };
         self.shared()
             .waves
             .note_prepared(rank, ticket, Box::new(proceed));
     }
 
-    fn ask_to_commit(&self, record: usize) {
-        self.flights.borrow_mut()[record].enter(Phase::Deciding, self.shared().host.now());
+    fn queue_for_decision(&self, record: usize) {
+        self.slab.borrow_mut()[record].begin_deciding(self.shared().host.now());
         self.prepared.push(record);
     }
 
+    /// Asks for a turn's commits together. Nearly all end with the first answer.
     fn decide(self: Rc<Self>, records: Vec<usize>) {
         let ask = |record: usize| {
-            let decision = self.flights.borrow()[record].decision.clone();
-            (record, self.shared().oracle.decide(decision))
+            let commit = &self.slab.borrow()[record].commit;
+            (record, ask_to_commit(&self.shared().oracle, commit))
         };
-        let verdicts = Vec::from_iter(records.into_iter().map(ask));
+        let answers = Vec::from_iter(records.into_iter().map(ask));
         self.shared().host.clone().spawn(async move {
-            for (record, verdict) in verdicts {
-                self.note_verdict(record, verdict.await);
+            for (record, answer) in answers {
+                let event = answer.await;
+                let action = self.slab.borrow_mut()[record].commit.step(event);
+                match action {
+                    Action::Finish(ending) => self.conclude(record, ending),
+                    // The others must not wait for its further trips to the oracle.
+                    _ => (self.shared().host).start(self.clone().drive_alone(record, action)),
+                }
             }
         });
     }
 
-    fn note_verdict(self: &Rc<Self>, record: usize, verdict: Result<Verdict, Unavailable>) {
-        match verdict {
-            Ok(Verdict::Decided(outcome)) => self.note_outcome(record, Ok(outcome)),
-            Err(unavailable) => self.note_outcome(record, Err(unavailable)),
-            Ok(Verdict::OtherEpoch(stamp)) if refuse_new_schema().is_ok() => {
-                self.flights.borrow_mut()[record].decision.planned = Some(stamp.catalog);
-                self.prepared.push(record);
-            }
-            // A refusal is no record, and only a record ends a transaction that has asked to commit.
-            Ok(_) => {
-                let (this, ticket) = (self.clone(), self.flights.borrow()[record].decision.ticket);
-                let abort = self.shared().oracle.abort(ticket);
-                (self.shared().host).spawn(async move { this.note_outcome(record, abort.await) });
-            }
-        }
+    async fn drive_alone(self: Rc<Self>, record: usize, action: Action) {
+        let owner = &mut InSlab(&self.slab, record);
+        let ending = drive(&self.shared().oracle, owner, action).await;
+        self.conclude(record, ending);
     }
 
-    fn note_outcome(&self, record: usize, recorded: Result<oracle::Outcome, Unavailable>) {
-        let (shared, (outcome, committed)) = (self.shared(), outcome_of(recorded));
-        if let Some(outcome) = outcome {
-            let decided = Phase::Decided(outcome, shared.oracle.position());
-            self.flights.borrow_mut()[record].enter(decided, shared.host.now());
-        }
-        let mut flight = self.end(record);
-        let echoes = flight.take_echoes();
-        flight.queued.answer(conclude(committed, echoes));
+    fn conclude(&self, record: usize, ending: Ending) {
+        let mut pending = self.end(record);
+        let echoes = pending.take_echoes();
+        pending.queued.answer(match ending {
+            Ending::Committed(timestamp) => Ok(BlindCommit { timestamp, echoes }),
+            Ending::Unknown => Err(BlindError::OutcomeUnknown(echoes)),
+            Ending::Aborted | Ending::Invalidated => Err(BlindError::NeedsSnapshot),
+        });
     }
 
-    fn end(&self, record: usize) -> Flight {
-        let mut flights = self.flights.borrow_mut();
-        flights[record].release(self.shared());
-        flights.remove(record)
+    fn end(&self, record: usize) -> PendingCommit {
+        let mut slab = self.slab.borrow_mut();
+        slab[record].release(self.shared());
+        slab.remove(record)
     }
 
-    /// Runs for as long as there are flights.
+    /// Runs for as long as any commit is pending.
     async fn sweep(self: Rc<Self>) {
-        while !self.flights.borrow().is_empty() {
+        while !self.slab.borrow().is_empty() {
             self.shared().host.sleep(SWEEP_EVERY).await;
             let (now, mut late) = (self.shared().host.now(), Vec::new());
-            for (record, flight) in self.flights.borrow_mut().iter_mut() {
-                flight.review_keep_alive(self.shared(), now);
-                late.extend(flight.has_timed_out(now).then_some(record));
+            for (record, pending) in self.slab.borrow_mut().iter_mut() {
+                pending.review_keep_alive(self.shared(), now);
+                late.extend(pending.has_timed_out(now).then_some(record));
             }
             for record in late {
                 self.end(record).queued.answer(Err(BlindError::TimedOut));
@@ -324,19 +326,39 @@ impl Committer {
     }
 }
 
-/// A flight's message for one shard, with what `take` makes of each change.
+/// A record that has asked to commit, and so stays in its slab until it has ended. The sweep keeps it alive.
+struct InSlab<'a>(&'a SharedCell<Slab<PendingCommit>>, usize);
+
+impl CommitOwner for InSlab<'_> {
+    fn with_commit<T>(&mut self, work: impl FnOnce(&mut Commit) -> T) -> T {
+        work(&mut self.0.borrow_mut()[self.1].commit)
+    }
+
+    async fn validate(&mut self, doubt: Doubt) -> Option<Premises> {
+        let Doubt::OtherEpoch(stamp) = doubt else {
+            return None;
+        };
+        refuse_new_schema().ok()?;
+        Some(Premises {
+            epoch: Some(stamp.catalog),
+            reads: None,
+        })
+    }
+}
+
+/// A write set's message for one shard, with what `take` makes of each change.
 fn request<'a, T, Changes: FromIterator<T>>(
-    flight: &'a Flight,
+    pending: &'a PendingCommit,
     route: Route,
     take: impl Fn(&'a (Key, Change)) -> T,
 ) -> Fused<Changes> {
-    let changes = flight.queued.job.blind.rounds.iter().flatten();
+    let changes = pending.queued.job.blind.rounds.iter().flatten();
     let here = changes.filter(|(key, _)| route.slots.contains(key.slot()));
     Fused {
-        txn: flight.txn,
-        seniority: flight.seniority,
+        txn: pending.commit.txn(),
+        seniority: pending.seniority,
         changes: here.map(take).collect(),
-        backdated: flight.queued.job.blind.backdated_in(route.slots),
-        is_group: flight.queued.job.blind.is_group(),
+        backdated: pending.queued.job.blind.backdated_in(route.slots),
+        is_group: pending.queued.job.blind.is_group(),
     }
 }

@@ -88,6 +88,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Retrace => Bodies::request::<ToShard<verb::Retrace>>(),
         Method::AskFork => Bodies::request::<crate::positions::AskFork>(),
         Method::Finish => Bodies::request::<ToShard<verb::Finish>>(),
+        Method::FinishV7 => Bodies::request::<ToShard<verb::FinishV7>>(),
         Method::KeepAlive => Bodies::request::<ToShard<verb::KeepAlive>>(),
         Method::Fused => Bodies::request::<ToShard<verb::Fused>>(),
         Method::Verify => Bodies::request::<ToShard<verb::Verify>>(),

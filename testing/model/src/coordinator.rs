@@ -1,13 +1,13 @@
 //! Runs the database's own [commit machine](commit_machine) against modelled shards and an oracle.
 //!
 //! One transaction holds locks at two shards, which were one when it wrote there. It may also rely on
-//! a proxy's lock at a third. A message that has been sent may arrive at any later step, any number of
+//! a proxy's lock at a third, or try again under a second ticket. A message that has been sent may arrive at any later step, any number of
 //! times, or never. The coordinator may give up or let go at any step, and a shard may take it for
 //! dead at any step. The oracle may refuse one copy of a request and grant another, as two primaries
 //! can, and it forgets a ticket as soon as no shard has that prepared.
 //!
 //! [`crate::commit`] has what this takes on trust: that prepares and records last, and what readers see.
-//! The faults here are bugs that are [planted](base::planted) in the machine itself.
+//! Most faults here are bugs that are [planted](base::planted) in the machine itself.
 
 use base::{GroupId, ShardId, Slot, SlotRange, Timestamp, TxnId};
 use commit_machine::{
@@ -20,7 +20,9 @@ use crate::search::Model;
 /// Attempts to commit are numbered, and each has its number as its ticket.
 const WRITER: usize = 0;
 const PROXY: usize = 1;
-const ATTEMPTS: usize = 2;
+/// The writer again, under a second ticket.
+const RETRY: usize = 2;
+const ATTEMPTS: usize = 3;
 /// The shard at which the proxy locks the parent. Each shard has its number as its one slot.
 const PARENT: usize = 2;
 const SHARDS: usize = 3;
@@ -29,6 +31,10 @@ const COMMITTED_AT: Timestamp = Timestamp(100);
 #[derive(Clone, Copy)]
 pub struct Scenario {
     pub has_proxy: bool,
+    /// Whether the writer keeps its locks and takes a new ticket, once its first cannot commit.
+    pub retries: bool,
+    /// A fault: a shard that has prepared under one ticket promises under any.
+    pub promises_for_any_ticket: bool,
     /// How many requests to commit the oracle may refuse.
     pub refusals: u8,
 }
@@ -102,7 +108,7 @@ fn ticket(attempt: usize) -> Ticket {
 }
 
 fn txn(attempt: usize) -> TxnId {
-    TxnId(ticket(attempt).0)
+    TxnId(ticket(if attempt == RETRY { WRITER } else { attempt }).0)
 }
 
 fn shards_of(attempt: usize) -> std::ops::Range<usize> {
@@ -238,6 +244,12 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
         );
         match attempt {
             PROXY => self.scenario.has_proxy,
+            RETRY => {
+                let first = &self.state.attempts[WRITER];
+                self.scenario.retries
+                    && (first.record == Some(Outcome::Aborted)
+                        || first.told == Some(Ending::Aborted))
+            }
             _ => is_lending == self.scenario.has_proxy,
         }
     }
@@ -274,7 +286,8 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
     /// The first shard may answer twice, which must not pass for the second's answer.
     fn promise(&mut self, attempt: usize, shard: usize) {
         let most = if shard == 0 { 2 } else { 1 };
-        if self.state.shards[shard] == Stage::Prepared(attempt)
+        let is_fit = |prepared| prepared == attempt || self.scenario.promises_for_any_ticket;
+        if matches!(self.state.shards[shard], Stage::Prepared(it) if is_fit(it))
             && self.state.attempts[attempt].promises[shard] < most
         {
             self.step(Step::Promise(attempt, shard), |it| {
@@ -344,7 +357,11 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
                 _ => Outcome::Aborted,
             })
         });
-        for finish in state.finishes.iter().filter(|it| it.txn == txn(owner)) {
+        let is_heeded = |finish: &&Finish| match stage {
+            Stage::Prepared(attempt) => finish.concerns(ticket(attempt)),
+            _ => true,
+        };
+        for finish in (state.finishes.iter().filter(|it| it.txn == txn(owner))).filter(is_heeded) {
             self.step(Step::Finish { shard }, |it| {
                 it.shards[shard] = Stage::Ended(finish.outcome)
             });
@@ -404,6 +421,8 @@ mod tests {
 
     const PLAIN: Scenario = Scenario {
         has_proxy: false,
+        retries: false,
+        promises_for_any_ticket: false,
         refusals: 2,
     };
     const CHILD: Scenario = Scenario {
@@ -415,7 +434,12 @@ mod tests {
         refusals: u8::MAX,
         ..PLAIN
     };
-    const SCENARIOS: [Scenario; 3] = [PLAIN, CHILD, REFUSED];
+    const RETRIED: Scenario = Scenario {
+        retries: true,
+        refusals: 1,
+        ..PLAIN
+    };
+    const SCENARIOS: [Scenario; 4] = [PLAIN, CHILD, REFUSED, RETRIED];
 
     #[test]
     fn the_commit_machine_commits_at_every_shard_or_none_and_misleads_no_client() {
@@ -435,12 +459,22 @@ mod tests {
             ("decide-after-one-promise", PLAIN),
             ("take-forgotten-for-aborted", PLAIN),
             ("abort-a-proxy-alone", CHILD),
+            ("finish-another-ticket", RETRIED),
         ] {
             probe::plant(Some(bug));
             let report = shortest(&scenario);
             println!("{bug}: {:?} after {:?}", report.violation, report.trace);
             assert!(report.violation.is_some(), "{bug} went unnoticed");
         }
+    }
+
+    #[test]
+    fn a_promise_under_another_ticket_tears_a_commit() {
+        let scenario = Scenario {
+            promises_for_any_ticket: true,
+            ..RETRIED
+        };
+        assert!(shortest(&scenario).violation.is_some());
     }
 
     /// Calls it a violation when the last of a scenario's attempts is told of its commit.
@@ -459,7 +493,8 @@ mod tests {
         }
 
         fn violation(&self, state: &State) -> Option<&'static str> {
-            let is_told = matches!(state.attempts[WRITER].told, Some(Ending::Committed(_)));
+            let last = if self.0.retries { RETRY } else { WRITER };
+            let is_told = matches!(state.attempts[last].told, Some(Ending::Committed(_)));
             (is_told && state.refusals > 0).then_some("reached")
         }
     }

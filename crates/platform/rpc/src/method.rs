@@ -40,7 +40,7 @@ pub enum Method {
     Attest = 23,
     Prepare = 24,
     Watch = 25,
-    Finish = 26,
+    FinishV7 = 26,
     KeepAlive = 27,
     Fused = 28,
     Verify = 29,
@@ -98,6 +98,7 @@ pub enum Method {
     Meet = 148,
     Retrace = 149,
     AskToResolve = 161,
+    Finish = 126,
 
     // To the oracle nodes.
     LogDecisions = 50,
@@ -151,6 +152,7 @@ impl Method {
             | Self::Prepare
             | Self::Watch
             | Self::Finish
+            | Self::FinishV7
             | Self::KeepAlive
             | Self::Fused
             | Self::Verify
@@ -209,6 +211,7 @@ impl Method {
             self,
             Self::Fused
                 | Self::Finish
+                | Self::FinishV7
                 | Self::Advance
                 | Self::Read
                 | Self::ReadNewest

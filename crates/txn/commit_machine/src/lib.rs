@@ -20,6 +20,7 @@
 //!   refusal is no record, since an earlier copy of the request may still succeed. Without a record the
 //!   outcome is unknown, and the shards are told nothing.
 //! - The same holds of a proxy, once other transactions may rely on its locks.
+//! - Every outcome names its ticket, and a shard ignores any other's.
 //!
 //! This crate has no clock, sends nothing and never waits. `coordinator` performs its actions, and
 //! `testing/model` runs it in every interleaving of a small case.

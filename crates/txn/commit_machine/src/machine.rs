@@ -258,6 +258,7 @@ impl Commit {
         };
         Some(Finish {
             txn: self.txn,
+            ticket: Some(self.ticket()),
             outcome,
             recorded,
         })

@@ -24,8 +24,11 @@ pub enum Outcome {
 
 /// Tells a shard how a transaction ended. If this is lost, the shard asks the oracle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "PackedFinish", into = "PackedFinish")]
 pub struct Finish {
     pub txn: TxnId,
+    /// The attempt whose outcome this is. A rollback has none, and before cluster version 8 none is sent.
+    pub ticket: Option<Ticket>,
     pub outcome: Outcome,
     /// A copy of the oracle has the decision if its log reaches this far. An abort needs no record,
     /// unless a commit was asked for.
@@ -37,8 +40,38 @@ impl Finish {
     pub fn rollback(txn: TxnId) -> Self {
         Self {
             txn,
+            ticket: None,
             outcome: Outcome::Aborted,
             recorded: None,
+        }
+    }
+
+    /// Whether it ends what its transaction has prepared, or is watching, under `ticket`. A late abort
+    /// of one ticket would otherwise undo one shard of another ticket's commit.
+    pub fn concerns(&self, ticket: Ticket) -> bool {
+        self.ticket.is_none_or(|it| it == ticket) || base::planted!("finish-another-ticket")
+    }
+}
+
+/// A [`Finish`] as it is sent. A ticket is near its transaction's start, or the same, so only the bits
+/// in which they differ are sent. For a write set that is one byte, and not nine.
+#[derive(Serialize, Deserialize)]
+struct PackedFinish(TxnId, Option<u64>, Outcome, Option<Position>);
+
+impl From<Finish> for PackedFinish {
+    fn from(finish: Finish) -> Self {
+        let difference = finish.ticket.map(|it| it.0.0 ^ finish.txn.start().0);
+        Self(finish.txn, difference, finish.outcome, finish.recorded)
+    }
+}
+
+impl From<PackedFinish> for Finish {
+    fn from(PackedFinish(txn, difference, outcome, recorded): PackedFinish) -> Self {
+        Self {
+            txn,
+            ticket: difference.map(|it| Ticket(Timestamp(it ^ txn.start().0))),
+            outcome,
+            recorded,
         }
     }
 }

@@ -12,7 +12,7 @@
 
 use std::time::Duration;
 
-use base::SlotRange;
+use base::{ClusterVersion, SlotRange};
 use commit_machine::{Action, Commit, Doubt, Ending, Event, Premises};
 use oracle::{Unavailable, Verdict};
 use protocol::{Finish, Router};
@@ -93,10 +93,13 @@ pub fn tell_shards(
     finish: Option<Finish>,
     enlisted: impl IntoIterator<Item = SlotRange>,
 ) {
-    let Some(finish) = finish else {
+    let Some(mut finish) = finish else {
         return;
     };
+    finish
+        .ticket
+        .take_if(|_| router.cluster_version() < ClusterVersion::V8);
     for route in enlisted.into_iter().flat_map(|slots| router.routes(slots)) {
-        router.send(route, finish);
+        router.send_finish(route, finish);
     }
 }

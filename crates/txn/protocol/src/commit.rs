@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use base::{Key, Limits, Timestamp, TxnId};
-use commit_machine::{Finish, Prepared};
-use oracle::Ticket;
+use commit_machine::{Finish, Outcome, Prepared};
+use oracle::{Position, Ticket};
 use rpc::Method;
 use serde::{Deserialize, Serialize};
 
@@ -109,4 +109,39 @@ impl Verb for RenewWatch {
 impl Verb for Finish {
     type Answer = ();
     const METHOD: Method = Method::Finish;
+}
+
+/// A [`Finish`] as it is sent until cluster version 8, without its ticket. Until then no transaction
+/// may take a second ticket.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct FinishV7 {
+    txn: TxnId,
+    outcome: Outcome,
+    recorded: Option<Position>,
+}
+
+impl Verb for FinishV7 {
+    type Answer = ();
+    const METHOD: Method = Method::FinishV7;
+}
+
+impl From<Finish> for FinishV7 {
+    fn from(finish: Finish) -> Self {
+        Self {
+            txn: finish.txn,
+            outcome: finish.outcome,
+            recorded: finish.recorded,
+        }
+    }
+}
+
+impl From<FinishV7> for Finish {
+    fn from(finish: FinishV7) -> Self {
+        Self {
+            txn: finish.txn,
+            ticket: None,
+            outcome: finish.outcome,
+            recorded: finish.recorded,
+        }
+    }
 }

@@ -27,7 +27,7 @@ use types::{ColumnSet, Increment, Selected, SqlError, SqlState};
 
 pub use commit_machine::{Finish, Outcome, Prepared};
 
-pub use self::commit::{Backdated, Fused, Prepare, RenewWatch, Watch, Watched};
+pub use self::commit::{Backdated, FinishV7, Fused, Prepare, RenewWatch, Watch, Watched};
 pub use self::export::{Export, Exported};
 pub use self::lane::{BulkLane, Room};
 pub use self::packed::PackedSelection;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use base::waiting::Observer;
 use base::{Address, LocalFuture, ShardId, Slot, SlotRange};
 use multiraft::Deposed;
-use protocol::{Finish, Outcome, Prepared, Refusal, Route, ToShard, Verb};
+use protocol::{Finish, FinishV7, Outcome, Prepared, Refusal, Route, ToShard, Verb};
 use rpc::{Method, Responder, Server};
 use serde::Serialize;
 
@@ -185,7 +185,7 @@ impl Shards {
     /// Nobody waits for these, so their senders cannot be redirected. They are passed on.
     fn heed_finishes(&self, server: &Server, fused: Rc<FusedBatch>) {
         let (shards, waiters) = (self.clone(), Rc::new(EntryWaiters::default()));
-        server.on_message(move |finish: ToShard<Finish>| {
+        let heed = move |finish: ToShard<Finish>| {
             if finish.verb.outcome == Outcome::Aborted && !base::planted!("abort-ahead-of-a-batch")
             {
                 // Were it to overtake its prepare, the rows would stay locked until they were settled.
@@ -198,10 +198,17 @@ impl Shards {
             host.start(async move {
                 match shards.find_leader(finish.route.shard).await {
                     Ok(leader) => leader.heed_finish(&finish, &waiters),
-                    Err(Some(other)) => shards.node.router.forward(&other, &finish),
+                    Err(Some(other)) => {
+                        (shards.node.router).forward_finish(&other, finish.route, finish.verb)
+                    }
                     Err(None) => {}
                 }
             });
+        };
+        server.on_message(heed.clone());
+        server.on_message(move |ToShard::<FinishV7> { route, verb }| {
+            let verb = verb.into();
+            heed(ToShard { route, verb })
         });
     }
 
@@ -298,7 +305,7 @@ impl Leader {
             let router = &self.node.router;
             router.learn(&self.children);
             for route in router.routes(SlotRange { first, last }) {
-                router.send(route, verb);
+                router.send_finish(route, verb);
             }
         }
     }

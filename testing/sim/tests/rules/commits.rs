@@ -2,6 +2,7 @@
 
 use base::GroupId;
 use futures_lite::future::zip;
+use protocol::{Outcome, Refusal};
 use rpc::Method;
 use simhost::Fate;
 
@@ -82,6 +83,35 @@ fn a_coordinator_that_dies_before_the_decision_leaves_no_commit() {
             assert_eq!(bank.balances().await, [100, 100]);
         });
     }
+}
+
+#[test]
+fn a_late_abort_of_an_old_ticket_does_not_undo_the_commit_of_a_new_one() {
+    for changes_leader in [false, true] {
+        tell_catching(&["finish-another-ticket"], async |bank| {
+            let old = bank.locked_transfer().await;
+            assert_eq!(old.abort().await, Outcome::Aborted);
+            let new = old.with_new_ticket().await;
+            new.prepare(Alice).await.unwrap();
+            new.prepare(Bob).await.unwrap();
+            if changes_leader {
+                bank.hand_over(bank.group(Bob)).await;
+            }
+            old.finish_by(bank.route(Bob), Outcome::Aborted).await;
+            new.finish(Outcome::Committed(new.commit().await)).await;
+            assert_eq!(bank.balances().await, [90, 110]);
+        });
+    }
+}
+
+#[test]
+fn a_shard_that_has_prepared_under_one_ticket_promises_nothing_under_another() {
+    tell_catching(&["promise-for-another-ticket"], async |bank| {
+        let old = bank.locked_transfer().await;
+        old.prepare(Bob).await.unwrap();
+        let new = old.with_new_ticket().await;
+        assert!(matches!(new.prepare(Bob).await, Err(Refusal::LocksLost)));
+    });
 }
 
 #[test]

@@ -66,6 +66,22 @@ fn a_watcher_loses_to_a_rival_that_commits_first() {
 }
 
 #[test]
+fn a_watch_outlasts_the_abort_of_its_transactions_other_ticket() {
+    in_every_form(
+        &["finish-another-ticket"],
+        async |bank, read, is_addition| {
+            let watcher = bank.watcher(read).await;
+            let other = watcher.with_new_ticket().await;
+            let watch = other.watch_on(Rows::Keys(vec![bank.key(Bob)]), SPAN);
+            assert!(other.watch(Bob, watch).await.is_err());
+            other.finish(Outcome::Aborted).await;
+            bank.prepared_credit(is_addition).await.commit().await;
+            assert!(watcher.is_invalidated().await);
+        },
+    );
+}
+
+#[test]
 fn a_watcher_that_loses_as_it_prepares_is_told_so_and_not_that_its_locks_are_lost() {
     tell_catching(&["resolve-an-abort"], async |bank| {
         let watcher = bank.watcher(Read::Key).await;

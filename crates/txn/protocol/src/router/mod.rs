@@ -12,7 +12,9 @@ use std::iter;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, Generation, HashMap, Host, ShardId, SharedCell, Slot, SlotRange};
+use base::{
+    Address, ClusterVersion, Generation, HashMap, Host, ShardId, SharedCell, Slot, SlotRange,
+};
 use rpc::{CallError, Link, Links, Replies, Tag};
 use serde::Serialize;
 use types::{SqlError, SqlState};
@@ -21,7 +23,7 @@ use self::introductions::Introductions;
 pub use self::introductions::Meet;
 use self::leaderless::{Leaderless, Majority};
 use self::route_cache::RouteCache;
-use crate::{Child, Refusal, Route, ToShard, Verb, too_large};
+use crate::{Child, Finish, FinishV7, Refusal, Route, ToShard, Verb, too_large};
 
 /// How long a shard may go without a leader before its callers give up.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -76,7 +78,7 @@ impl Router {
     }
 
     /// The latest version whose messages and commands may be used.
-    pub fn cluster_version(&self) -> base::ClusterVersion {
+    pub fn cluster_version(&self) -> ClusterVersion {
         self.0.placement.map().cluster_version()
     }
 
@@ -105,16 +107,25 @@ impl Router {
         children.iter().for_each(|child| route_cache.learn(child));
     }
 
-    /// Sends `verb` to the shard's likely leader, or loses it.
-    pub fn send(&self, route: Route, verb: impl Verb) {
+    /// Sends `finish` to the shard's likely leader, or loses it.
+    pub fn send_finish(&self, route: Route, finish: Finish) {
         if let Some(link) = self.guess(route.shard) {
-            link.send(&ToShard { route, verb });
+            self.send_finish_by(&link, route, finish);
         }
     }
 
-    /// Sends `message` to one replica, or loses it.
-    pub fn forward(&self, replica: &Address, message: &ToShard<impl Verb>) {
-        self.0.links.to(replica).send(message);
+    /// Sends `finish` to one replica, or loses it.
+    pub fn forward_finish(&self, replica: &Address, route: Route, finish: Finish) {
+        self.send_finish_by(&self.0.links.to(replica), route, finish);
+    }
+
+    /// One that has its ticket comes from a node that knows of version 8, though this one may not yet.
+    fn send_finish_by(&self, link: &Link, route: Route, verb: Finish) {
+        if verb.ticket.is_some() || self.cluster_version() >= ClusterVersion::V8 {
+            return link.send(&ToShard { route, verb });
+        }
+        let verb = FinishV7::from(verb);
+        link.send(&ToShard { route, verb });
     }
 
     /// Asks whichever shard holds `slot`.

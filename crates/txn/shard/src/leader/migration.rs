@@ -103,6 +103,8 @@ impl Leader {
         };
         let finish = Finish {
             txn,
+            // A home recorded one outcome for the whole transaction.
+            ticket: None,
             outcome,
             recorded: None,
         };

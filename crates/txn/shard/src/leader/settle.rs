@@ -42,11 +42,15 @@ impl Leader {
     }
 
     /// If `finish` cannot be [trusted](Self::trusts_finish), begins to ask the oracle instead.
-    pub fn refers_to_the_oracle(self: &Rc<Self>, Finish { txn, recorded, .. }: Finish) -> bool {
+    pub fn refers_to_the_oracle(self: &Rc<Self>, finish: Finish) -> bool {
+        let Finish { txn, recorded, .. } = finish;
         let Some(recorded) = recorded.filter(|it| !self.trusts_finish(txn, *it)) else {
             return false;
         };
-        let ticket = move |it: &Self| it.locks.borrow().participant(txn)?.ticket_in_doubt();
+        let ticket = move |leader: &Self| {
+            let ticket = leader.locks.borrow().participant(txn)?.ticket_in_doubt();
+            ticket.filter(|it| finish.concerns(*it))
+        };
         let leader = self.clone();
         let settle = async move {
             leader.await_meeting(recorded.term).await;
@@ -80,7 +84,8 @@ impl Leader {
         } else {
             base::rare!("shard: an abandoned prepare turns out committed");
         }
-        self.finish_as_recorded(txn, outcome, recorded).await;
+        self.finish_as_recorded((txn, ticket), outcome, recorded)
+            .await;
     }
 
     /// Returns once every commit at or below `through`, which must have been issued, is proposed to
@@ -93,8 +98,8 @@ impl Leader {
         let mut finishes = Vec::new();
         let question = async || self.ask(&tickets, through).await;
         let (answers, recorded) = self.ask_a_known_primary(question).await?;
-        for (txn, answer) in txns.into_iter().zip(answers) {
-            let is_in_doubt = || self.in_doubt().iter().any(|(it, _)| *it == txn);
+        for ((txn, &ticket), answer) in txns.into_iter().zip(&tickets).zip(answers) {
+            let is_in_doubt = || self.in_doubt().contains(&(txn, ticket));
             let outcome = match answer {
                 Answer::Committed(at) => Outcome::Committed(at),
                 Answer::Aborted if base::planted!("resolve-an-abort") => Outcome::Aborted,
@@ -104,7 +109,7 @@ impl Leader {
                 Answer::Forgotten if is_in_doubt() => return Err(Unsettled::Forgotten),
                 Answer::Forgotten | Answer::NotBySnapshot => continue,
             };
-            finishes.push(self.finish_as_recorded(txn, outcome, recorded));
+            finishes.push(self.finish_as_recorded((txn, ticket), outcome, recorded));
         }
         join_all(finishes).await;
         self.fold_through(through).await;
@@ -119,13 +124,19 @@ impl Leader {
         }
     }
 
-    async fn finish_as_recorded(self: &Rc<Self>, txn: TxnId, outcome: Outcome, recorded: Position) {
+    async fn finish_as_recorded(
+        self: &Rc<Self>,
+        (txn, ticket): (TxnId, Ticket),
+        outcome: Outcome,
+        recorded: Position,
+    ) {
         // Behind a fence the oracle may lack decisions, and what is prepared here is evidence of that.
         if self.node.bulletin.is_fenced() {
             return;
         }
         let finish = Finish {
             txn,
+            ticket: Some(ticket),
             outcome,
             recorded: Some(recorded),
         };

@@ -98,6 +98,11 @@ impl Watches {
         watch.map(renew).is_some()
     }
 
+    /// The ticket under which the transaction has a watch here, if it has.
+    pub fn ticket_of(&self, txn: TxnId) -> Option<Ticket> {
+        self.watches.get(&txn).map(|it| it.ticket)
+    }
+
     /// Drops the watch of a transaction that has ended.
     pub fn remove(&mut self, txn: TxnId) {
         let Some(Watch { ticket, keys, .. }) = self.watches.remove(&txn) else {

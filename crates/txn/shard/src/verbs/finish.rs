@@ -2,12 +2,14 @@
 //!
 //! Until a lock is released, readers ask the oracle about its row, and are told the same outcome. The
 //! locks go as soon as the outcome is proposed to the log, unless it concerns rows that were spilled.
+//! An outcome is that of one ticket, and leaves alone whatever the transaction holds under another.
 
 use std::rc::Rc;
 
 use base::prefetch::prefetch;
 use base::{Timestamp, TxnId};
 use multiraft::Appended;
+use oracle::Ticket;
 use protocol::{Finish, Mode, Outcome, Refusal};
 
 use crate::leader::Leader;
@@ -30,6 +32,7 @@ pub struct Finishing {
 pub fn finish(leader: &Rc<Leader>, request: Finish) -> Option<Finishing> {
     let Finish {
         txn,
+        ticket: _,
         outcome,
         recorded,
     } = request;
@@ -39,7 +42,13 @@ pub fn finish(leader: &Rc<Leader>, request: Finish) -> Option<Finishing> {
         .participant(txn)
         .inspect(|it| prefetch::<Participant>(it))
         .cloned();
-    leader.watches.borrow_mut().remove(txn);
+    let is_anothers = |ticket: Option<Ticket>| ticket.is_some_and(|it| !request.concerns(it));
+    if !is_anothers(leader.watches.borrow().ticket_of(txn)) {
+        leader.watches.borrow_mut().remove(txn);
+    }
+    if is_anothers(participant.as_ref().and_then(|it| it.stage().ticket())) {
+        return None;
+    }
     leader.finished.note(txn);
     leader.refusals.forget(txn);
     let participant = participant?;

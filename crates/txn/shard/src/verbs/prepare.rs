@@ -53,6 +53,12 @@ pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<((), Prepar
         }
         resumed => resumed?,
     };
+    // What is logged here would follow the other ticket's outcome.
+    if participant.stage().ticket().is_some_and(|it| it != ticket)
+        && !base::planted!("promise-for-another-ticket")
+    {
+        return Err(Refusal::LocksLost);
+    }
     let mut entry = None;
     if let Stage::Writing = participant.stage() {
         leader.check_cutoff(txn)?;

@@ -18,6 +18,10 @@ pub async fn watch(leader: Rc<Leader>, request: Watch) -> Result<Watched, Refusa
         rows,
     } = request;
     leader.lease_through(deadline).await;
+    // Writers would be told of the other ticket, and this one would commit after them.
+    if (leader.watches.borrow().ticket_of(txn)).is_some_and(|it| it != ticket) {
+        return Err(Refusal::LocksLost);
+    }
     // The check looks at the locks and the store in this same instant, so no prepare falls between.
     let fresh = LockIncarnation(leader.node.host.random());
     let lock_incarnation = (leader.watches.borrow_mut()).add((txn, ticket), &rows, deadline, fresh);

@@ -110,6 +110,16 @@ impl<'a> Puppet<'a> {
         self.decision.borrow().ticket
     }
 
+    /// Another attempt to commit the same transaction, under a new ticket.
+    pub async fn with_new_ticket(&self) -> Self {
+        Self {
+            decision: Decision::new(Ticket(self.bank.now().await)).into(),
+            progress: self.progress.clone(),
+            life: self.life.clone(),
+            ..*self
+        }
+    }
+
     /// Its coordinator is heard from no more.
     pub fn fall_silent(&self) {
         self.life.take();
@@ -305,6 +315,7 @@ impl<'a> Puppet<'a> {
     fn news(&self, outcome: Outcome) -> Finish {
         Finish {
             txn: self.id,
+            ticket: Some(self.ticket()),
             outcome,
             recorded: None,
         }

@@ -34,6 +34,16 @@ impl Stage {
         matches!(self, Self::Writing | Self::Failed(_))
     }
 
+    /// The ticket under which it has begun to commit, if it has.
+    pub fn ticket(&self) -> Option<Ticket> {
+        match self {
+            Self::Preparing { ticket } | Self::Prepared { ticket } | Self::Finishing { ticket } => {
+                Some(*ticket)
+            }
+            Self::Writing | Self::Failed(_) | Self::Gone(_) => None,
+        }
+    }
+
     /// One that has begun to prepare never writes again, and lets go of nothing without an outcome.
     pub fn may_become(&self, next: &Self) -> bool {
         use Stage::{Failed, Finishing, Gone, Prepared, Preparing, Writing};

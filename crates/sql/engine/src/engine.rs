@@ -42,7 +42,7 @@ pub struct Settings {
     pub max_all_held_bytes: usize,
     /// The most memory that one database's definitions may take, on each thread.
     pub max_catalog_bytes: usize,
-    pub scratch: crate::execute::Quota,
+    pub scratch: resources::spill::Quota,
     pub templates: crate::Templates,
 }
 
@@ -53,7 +53,7 @@ impl Default for Settings {
             max_held_bytes: 1 << 30,
             max_all_held_bytes: 2 << 30,
             max_catalog_bytes: 1 << 30,
-            scratch: crate::execute::Quota::new(32 << 30),
+            scratch: resources::spill::Quota::new(32 << 30),
             templates: match cfg!(debug_assertions) {
                 true => crate::Templates::Check,
                 false => crate::Templates::Follow,
@@ -102,6 +102,12 @@ impl Engine {
                     },
                     first_locale,
                     Executor::interpreter(itself.clone()),
+                ),
+                spill: resources::spill::Resources::new(
+                    host,
+                    &memory,
+                    &settings.scratch,
+                    settings.max_held_bytes,
                 ),
                 statistics: crate::statistics::Statistics::new(host, &coordinator, &memory),
                 host: host.clone(),

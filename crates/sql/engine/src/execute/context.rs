@@ -4,10 +4,11 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
-use base::effort;
 use catalog::{Catalog, Oid};
+use change_log::{EventOrder, StatementLog};
 use coordinator::{Reader, Statement, Transaction, WriteBasis};
 use planner::PlanContext;
+use resources::{Budget, Share};
 use tokio::sync::{Mutex, MutexGuard};
 use types::{Selected, Selector, SqlError, Value};
 
@@ -15,7 +16,6 @@ use super::attempt::write_basis_for;
 use super::gather::Gatherer;
 use super::kept::Kept;
 use super::locking::Locking;
-use super::memory::Share;
 use super::services::Services;
 use super::tuplestore::Tuplestore;
 use super::write::AfterStatementQueue;
@@ -26,8 +26,6 @@ pub type Row = Vec<Value>;
 /// The client's, and then as many slots as have been filled.
 pub type Parameters = Arc<[Value]>;
 
-/// What passing a row through one operator costs, besides its expressions.
-const EFFORT_FOR_A_ROW: usize = 128;
 /// A selector's memory is claimed each time it has grown by this much.
 const CLAIM_EVERY_BYTES: usize = 1 << 20;
 
@@ -73,7 +71,7 @@ pub struct Run {
     pub(super) transition_tables: Option<Rc<super::trigger::TransitionTables>>,
     pub(super) tuplestore: RefCell<Option<Box<Tuplestore>>>,
     pub(super) after_statement: RefCell<AfterStatementQueue>,
-    pub(super) event_order: RefCell<Option<Box<super::change_log::EventOrder>>>,
+    pub(super) event_order: EventOrder,
     /// For the client, once the statement ends.
     pub notices: RefCell<Vec<String>>,
 }
@@ -114,7 +112,7 @@ impl Run {
             transition_tables: None,
             tuplestore: RefCell::default(),
             after_statement: RefCell::default(),
-            event_order: RefCell::default(),
+            event_order: EventOrder::default(),
             notices: RefCell::default(),
         }
     }
@@ -164,17 +162,24 @@ impl<'a> Context<'a> {
             Box::pin(self.finish_common_writes()).await?;
         }
         self.settle().await?;
-        match self
-            .run
-            .event_order
-            .borrow()
-            .as_ref()
-            .is_none_or(|it| it.is_empty())
-        {
-            true => Ok(()),
-            false => {
-                Err(SqlError::internal("a statement has not logged all of its changes").into())
-            }
+        Ok(self.run.event_order.check_all_logged()?)
+    }
+
+    /// Where this statement records its writes, for change feeds.
+    pub(super) fn change_log(&self) -> StatementLog<'_, 'a> {
+        StatementLog {
+            txn: &self.txn,
+            draft: &self.session_state.draft,
+            catalog: &self.run.catalog,
+            budget: self.budget(),
+            batch_rows: self.batch_rows(),
+        }
+    }
+
+    pub fn budget(&self) -> Budget<'_> {
+        Budget {
+            resources: &self.executor.spill,
+            held: &self.run.kept.held_bytes,
         }
     }
 
@@ -204,13 +209,12 @@ impl<'a> Context<'a> {
 
     /// Makes `share` as large as `bytes`, or fails with 53200.
     pub fn hold(&self, share: &mut Share, bytes: usize) -> Result<(), SqlError> {
-        let (executor, statement) = (self.executor, &self.run.kept.held_bytes);
-        share.resize(bytes, statement, executor)
+        self.budget().hold(share, bytes)
     }
 
     /// Counts work on some rows. Now and then that lets other tasks run, or the statement be cancelled.
     pub fn breathe(&self, rows: usize) {
-        effort::progress(EFFORT_FOR_A_ROW * rows);
+        resources::count_rows(rows);
     }
 
     /// What `selector` makes of `rows`, each given to it by `feed`.

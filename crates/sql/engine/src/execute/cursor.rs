@@ -13,11 +13,11 @@ use std::rc::Rc;
 
 use coordinator::{Awaited, Opening, ReadView, Transaction, TxnError};
 use planner::{Node, Operator, Plan};
+use resources::Share;
+use resources::spill::Sorter;
 use types::{Value, row};
 
-use super::memory::Share;
 use super::routine::Unstarted;
-use super::spill::Sorter;
 use super::stream::Finished;
 use super::{Context, Executor, Row, Run, Stream};
 use crate::authorization::Planned;
@@ -306,7 +306,7 @@ impl Executor {
 
     /// Keeps rows in their order, on disk if they are many.
     pub fn spool(&self) -> Sorter {
-        Sorter::of_rows(&self.spill_resources(), Vec::new())
+        Sorter::of_rows(&self.spill, Vec::new())
     }
 
     pub async fn read_whole(
@@ -320,7 +320,7 @@ impl Executor {
             &mut reading.rows,
         );
         let (mut first, mut bytes) = (Vec::new(), 0);
-        while bytes <= self.run_bytes()
+        while bytes <= self.spill.run_bytes
             && cx.hold(&mut rows.share, bytes + rows.ahead_bytes).is_ok()
         {
             let Some(more) = rows.take(&cx, u64::MAX).await? else {

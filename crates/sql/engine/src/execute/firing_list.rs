@@ -4,10 +4,10 @@ use std::mem;
 use std::rc::Rc;
 
 use catalog::Oid;
+use resources::spill::{ListReader, SpillList};
 use types::{SqlError, Value};
 
 use super::Context;
-use super::spill::{ListReader, SpillList};
 use super::trigger::Firing;
 
 /// A firing's place in its statement's queue, the number of its kind, and its rows.
@@ -60,7 +60,7 @@ impl FiringList {
             self.kinds.len() - 1
         });
         self.len += 1;
-        self.items.push(cx, (place, number, rows), bytes)
+        self.items.push(cx.budget(), (place, number, rows), bytes)
     }
 
     pub fn into_reader(self) -> FiringReader {
@@ -75,9 +75,13 @@ impl FiringReader {
     /// The next firing, after its place.
     pub async fn next(&mut self, cx: &Context<'_>) -> Result<Option<(u64, Firing)>, SqlError> {
         cx.breathe(1);
-        Ok(self.items.next(cx).await?.map(|(place, number, rows)| {
-            let kind = self.kinds[number].clone();
-            (place, Firing { rows, ..kind })
-        }))
+        Ok(self
+            .items
+            .next(&cx.executor.spill)
+            .await?
+            .map(|(place, number, rows)| {
+                let kind = self.kinds[number].clone();
+                (place, Firing { rows, ..kind })
+            }))
     }
 }

@@ -58,7 +58,7 @@ pub struct Kept {
     /// Present for a cursor that locks rows.
     pub watch: Option<Rc<Watch>>,
     /// What all of its operators hold, once any holds enough to count.
-    pub held_bytes: std::cell::OnceCell<Rc<Cell<usize>>>,
+    pub held_bytes: resources::HeldBytes,
     /// Present for EXPLAIN ANALYZE.
     pub activities: Option<Box<Activities>>,
 }

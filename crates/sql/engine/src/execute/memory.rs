@@ -1,64 +1,13 @@
-//! Bounds the rows that statements hold: each statement's, and those of a whole coordinator.
+//! Counts the memory of the rows that an operator keeps, against its statement's budget.
 
-use std::cell::{Cell, OnceCell};
-use std::rc::Rc;
+use resources::Share;
+use types::{SqlError, Value, row};
 
-use types::{SqlError, SqlState, Value, row};
-
-use super::{Context, Executor, Row};
-use crate::Charge;
-
-/// So little is not counted, and so is never refused for the sake of others.
-const SMALL_BYTES: usize = 64 << 10;
+use super::{Context, Row};
 
 /// What a row costs a hash table beyond its values: such a table is half empty when it has just
 /// grown, and is held twice while it grows.
 const HASH_ENTRY_BYTES: usize = 96;
-
-/// One operator's share of the coordinator's memory, which it gives back when dropped.
-#[derive(Default)]
-pub struct Share {
-    charge: Option<Charge>,
-    in_statement: Gauge,
-}
-
-impl Share {
-    fn bytes(&self) -> usize {
-        self.charge.as_ref().map_or(0, Charge::bytes)
-    }
-
-    /// Makes it as large as `bytes`. It is whoever grows past a limit that fails.
-    pub(super) fn resize(
-        &mut self,
-        bytes: usize,
-        statement: &OnceCell<Rc<Cell<usize>>>,
-        executor: &Executor,
-    ) -> Result<(), SqlError> {
-        let (memory, max_bytes) = (&executor.memory, executor.settings.max_held_bytes);
-        if bytes <= SMALL_BYTES.min(max_bytes) {
-            *self = Self::default();
-            return Ok(());
-        }
-        let has_grown = bytes > self.bytes();
-        let statement = statement.get_or_init(Rc::default);
-        self.in_statement = Gauge::new(statement, bytes);
-        (self.charge.get_or_insert_with(|| memory.charge())).set(bytes);
-        if !has_grown {
-            return Ok(());
-        }
-        if statement.get() <= max_bytes {
-            return memory.check(0, statement.get());
-        }
-        Err(too_much(max_bytes))
-    }
-}
-
-pub(super) fn too_much(max_bytes: usize) -> SqlError {
-    let detail = format!("A statement may hold {max_bytes} bytes of rows that cannot go to disk.");
-    SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
-        .with_detail(detail)
-        .with_hint("Narrow it with WHERE or LIMIT, or give the coordinator more --memory.")
-}
 
 /// Counts rows as they are kept. It is a [`Share`] that only grows.
 #[derive(Default)]
@@ -96,9 +45,9 @@ impl MemoryReservation {
         if !can_spill {
             return checked.map(|()| false);
         }
-        let in_statement = cx.run.kept.held_bytes.get().map_or(0, |it| it.get());
+        let in_statement = cx.run.kept.held_bytes.get();
         let is_crowded = in_statement > cx.executor.settings.max_held_bytes / 4 * 3;
-        Ok(checked.is_err() || (is_crowded && self.bytes > cx.executor.run_bytes()))
+        Ok(checked.is_err() || (is_crowded && self.bytes > cx.executor.spill.run_bytes))
     }
 
     pub fn keep(&mut self, cx: &Context<'_>, rows: &[Row]) -> Result<(), SqlError> {
@@ -113,24 +62,5 @@ impl MemoryReservation {
     /// What it holds that is too little to have a share.
     pub fn uncounted_bytes(&self) -> usize {
         self.bytes.saturating_sub(self.share.bytes())
-    }
-}
-
-/// Adds to a total for as long as it lives.
-#[derive(Default)]
-pub struct Gauge(Option<(Rc<Cell<usize>>, usize)>);
-
-impl Gauge {
-    pub fn new(total: &Rc<Cell<usize>>, bytes: usize) -> Self {
-        total.update(|total| total + bytes);
-        Self(Some((total.clone(), bytes)))
-    }
-}
-
-impl Drop for Gauge {
-    fn drop(&mut self) {
-        if let Some((total, bytes)) = &self.0 {
-            total.update(|total| total - bytes);
-        }
     }
 }

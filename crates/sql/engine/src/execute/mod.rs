@@ -2,7 +2,6 @@
 
 mod attempt;
 mod catalog_reads;
-mod change_log;
 mod context;
 mod cursor;
 mod define;
@@ -17,7 +16,6 @@ mod memory;
 mod permitted;
 mod routine;
 mod services;
-mod spill;
 mod stream;
 mod subquery;
 mod tailor;
@@ -39,10 +37,10 @@ pub use attempt::{Attempt, MAX_OTHER_CONFLICTS, may_meet_stale_rows, unless_mixe
 pub use context::{Context, Parameters, Row, Run};
 pub use cursor::{Bookmark, Held, Reading, Unfetched};
 pub use permitted::Permitted;
+pub use resources::spill::Sorter;
 pub use routine::{Calls, ClientCursor, Loan, LogPlace, Remainder, SavedCalls};
 pub use services::{BlindDraws, Draws, Sequences, Services, Tally};
 
-pub use spill::{Quota, Sorter};
 pub use stream::Stream;
 pub use template::{Follower, Unexpected};
 pub use watch::{SavepointNumber, Watches};
@@ -56,6 +54,8 @@ use planner::{Picks, Root};
 pub struct Executor {
     pub host: Host,
     pub memory: crate::Memory,
+    /// What its statements need to put rows in temporary files.
+    pub spill: resources::spill::Resources,
     pub coordinator: Coordinator,
     pub placement: placement::Client,
     pub recorder: std::rc::Rc<stats::Recorder>,

@@ -275,7 +275,7 @@ impl Follower<'_> {
         if batch.is_empty() {
             return Ok(());
         }
-        super::change_log::log_blind(&write.target, &mut batch, self.blind)?;
+        change_log::log_blind(&write.target, &mut batch, self.blind)?;
         let (mut rounds, _parents_are_locked) = batch.into_rounds();
         Ok(rounds.try_for_each(|round| self.blind.add_round(round))?)
     }

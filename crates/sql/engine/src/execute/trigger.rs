@@ -14,10 +14,10 @@ use coordinator::Transaction;
 use parser::ast::definition::{Behavior, Definition, Truncate};
 use parser::ast::plpgsql::TRIGGER_VARIABLES;
 use planner::{Departure, PlanContext};
+use resources::spill::{ListReader, SpillList};
 use types::{Array, SqlError, Type, Value};
 
 use super::firing_list::FiringList;
-use super::spill::{ListReader, SpillList};
 use super::{Context, Executor, Run};
 use crate::{CommandTag, Failure, RowSink, SessionState};
 
@@ -123,7 +123,7 @@ impl TriggerQueue {
 impl TransitionTables {
     pub async fn add(&self, cx: &Context<'_>, rows: &[Value; 2]) -> Result<(), SqlError> {
         for (side, row) in rows.iter().enumerate().filter(|it| !it.1.is_null()) {
-            let pushed = self.0.borrow_mut()[side].push(cx, row.clone(), row.size_bytes());
+            let pushed = self.0.borrow_mut()[side].push(cx.budget(), row.clone(), row.size_bytes());
             pushed.await?;
         }
         Ok(())

@@ -3,9 +3,9 @@
 //! PostgreSQL streams only a plain query and a COPY. The rows of a write, a FETCH or an EXECUTE go
 //! through a tuplestore first. Here they do only if a client could tell.
 
+use resources::Share;
 use types::{SqlError, row};
 
-use super::memory::Share;
 use super::{Context, Row};
 use crate::{Audience, RowSink};
 

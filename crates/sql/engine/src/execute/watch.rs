@@ -7,10 +7,10 @@ use std::rc::{Rc, Weak};
 use base::{HashMap, Key, TableId};
 use coordinator::Written;
 use planner::Changes;
+use resources::Share;
 use types::SqlError;
 
 use super::Context;
-use super::memory::Share;
 use super::write::Shift;
 
 /// Orders a session's savepoints, and the portals and changes that come among them.

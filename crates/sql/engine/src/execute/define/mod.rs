@@ -49,10 +49,9 @@ impl Executor {
         }
         // First, since the work may draw from a new sequence.
         self.store_origins(&settled, author.txn).await?;
-        session_state.log_definitions(&settled, author.txn).await?;
+        change_log::log_definitions(&settled, &session_state.draft, author.txn).await?;
         if let Command::Truncate(truncate) = command {
-            session_state
-                .log_truncation(truncate, &settled, author.txn)
+            change_log::log_truncation(truncate, &settled, &session_state.draft, author.txn)
                 .await?;
         }
         let alteration = &mut settled.alteration;

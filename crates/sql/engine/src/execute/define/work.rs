@@ -88,7 +88,7 @@ impl Executor {
             while let Some(rows) = stream.next(&cx).await? {
                 count += rows.len() as u64;
                 let rows = cx.evaluate(&values, &rows, &[]).await?;
-                cx.log_first_rows(table, &rows).await?;
+                cx.change_log().log_first_rows(table, &rows).await?;
                 cx.store_rows(table, rows).await?;
             }
             Ok(count)

@@ -1,17 +1,17 @@
 //! What a session keeps of the routines that it is running: their depth, and their cursors.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use base::TableId;
 use catalog::{Actor, Catalog, Extent, Need, Needs, Oid, Permit, Privileges, RoutineKind, Use};
 use planner::PlanContext;
+use resources::{Budget, HeldBytes, Share};
 use types::{SqlError, SqlState};
 
 use super::client_cursors::{ClientCursor, ClientCursors, Reversal};
 use super::open_cursor::{Cursor, Place, Remainder};
-use crate::execute::memory::Share;
 use crate::execute::trigger::Firing;
 use crate::execute::{Executor, Run, SavepointNumber};
 
@@ -39,7 +39,7 @@ pub struct Calls {
     /// How many explicit locks the session has been given or refused.
     explicit_locks: Cell<u64>,
     /// What all the rows that they hold take together.
-    held_bytes: OnceCell<Rc<Cell<usize>>>,
+    held_bytes: HeldBytes,
 }
 
 /// What a retry puts back.
@@ -262,7 +262,8 @@ impl Calls {
         bytes: usize,
         executor: &Executor,
     ) -> Result<(), SqlError> {
-        share.resize(bytes, &self.held_bytes, executor)
+        let (resources, held) = (&executor.spill, &self.held_bytes);
+        Budget { resources, held }.hold(share, bytes)
     }
 
     pub(super) fn name_a_cursor(&self) -> String {

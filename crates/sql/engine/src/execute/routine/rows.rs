@@ -1,8 +1,8 @@
 //! The rows that a routine holds: those of its queries, and those that it is going to return.
 
+use resources::Share;
 use types::{SqlError, SqlState, Value, row};
 
-use crate::execute::memory::Share;
 use crate::execute::{Executor, Row};
 use crate::{ResultColumn, RowSink, SessionState, Severity};
 

@@ -13,12 +13,12 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use async_trait::async_trait;
+use resources::Share;
 use tokio::sync::Mutex;
 use types::row::held_bytes;
 
 use super::{Pulled, Source, State, Stream};
 use crate::execute::attempt::locks_when_opened;
-use crate::execute::memory::Share;
 use crate::execute::{Context, Row};
 
 /// What a tee's stream has not yet given is copied at each fork, so it is given few rows at a time.

@@ -6,11 +6,11 @@ use std::vec;
 use async_trait::async_trait;
 use base::host::Pool;
 use planner::{Aggregate, Sort};
+use resources::Share;
+use resources::spill::{Sorted, Sorter};
 use types::{Merger, Output, Selected, Selection, Selector, SqlError};
 
 use super::{Pulled, Source, Stream};
-use crate::execute::memory::Share;
-use crate::execute::spill::{Sorted, Sorter};
 use crate::execute::{Context, Parameters, Row};
 
 /// More than this is left to other threads, so that other connections are not held up.
@@ -73,17 +73,14 @@ impl<'a> Gathering<'a> {
                 let is_one_group =
                     matches!(&selection.output, Output::Groups { keys, .. } if keys.is_empty());
                 if is_one_group
-                    || (held.is_ok() && bytes <= MAX_INLINE_BYTES.min(cx.executor.run_bytes()))
+                    || (held.is_ok() && bytes <= MAX_INLINE_BYTES.min(cx.executor.spill.run_bytes))
                 {
                     return held;
                 }
                 let merger = Merger::new(selection, parameters);
                 more = std::mem::replace(&mut self.merger, merger).unfinished();
                 self.share = Share::default();
-                none.insert(
-                    Sorter::of_selection(&cx.executor.spill_resources(), selection, parameters)
-                        .into(),
-                )
+                none.insert(Sorter::of_selection(&cx.executor.spill, selection, parameters).into())
             }
         };
         Box::pin(sorter.absorb(more)).await

@@ -6,13 +6,13 @@ use std::rc::Rc;
 use async_trait::async_trait;
 use base::HashMap;
 use planner::{HashJoin, JoinKind, Pairing};
+use resources::spill::Reordered;
 use types::{Columns, Expr, SqlError, Value};
 
 use super::spilled_join::SpilledJoin;
 use super::{Pulled, Source, Stream};
 use crate::Failure;
 use crate::execute::memory::MemoryReservation;
-use crate::execute::spill::Reordered;
 use crate::execute::{Context, Parameters, Row};
 
 /// The most that is hashed only to save time.

@@ -18,11 +18,11 @@ use bytes::Bytes;
 use catalog::{Leaf, Table};
 use coordinator::{Availability, Change, IfHeld, Isolation, Mode, Search, TxnError, Written};
 use planner::{Lock, LockTarget, Read};
+use resources::Share;
 use types::{SqlError, Value, key};
 
 use super::{Pulled, Source, Stream};
 use crate::Failure;
-use crate::execute::memory::Share;
 use crate::execute::{Context, Parameters, Row};
 
 /// More rows than this, in no stated order, are locked shard by shard: a round trip for each shard,

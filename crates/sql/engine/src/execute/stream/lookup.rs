@@ -12,6 +12,7 @@ use std::rc::Rc;
 use async_trait::async_trait;
 use base::HashMap;
 use planner::{HashJoin, LookupJoin, Together};
+use resources::Share;
 use types::{Array, Expr, row};
 
 use super::join::{Hashed, Hashing, goes_alone, joined};
@@ -19,7 +20,7 @@ use super::{Pace, Pulled, Source, Stream};
 use crate::Failure;
 use crate::execute::evaluate::with_slots;
 use crate::execute::gather::Repeats;
-use crate::execute::memory::{MemoryReservation, Share};
+use crate::execute::memory::MemoryReservation;
 use crate::execute::{Context, Parameters, Row};
 
 /// For so many lookups, and rows that they find, a page of the right side is read at each shard.

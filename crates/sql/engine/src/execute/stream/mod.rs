@@ -29,13 +29,14 @@ use std::collections::VecDeque;
 
 use async_trait::async_trait;
 use planner::{Node, Operator};
+use resources::{Gauge, Share};
 
 pub use common::Spool;
 pub use gathered::Finished;
 pub use join::Pair;
 pub use probe::Probed;
 
-use super::memory::{Gauge, MemoryReservation, Share};
+use super::memory::MemoryReservation;
 use super::{Context, Parameters, Row};
 use crate::Failure;
 

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use base::host::Pool;
 use planner::{Packed, Side};
+use resources::Share;
+use resources::spill::{self, RunFile};
 use types::packed::{HashTable, Parcel, Run};
 use types::{Selection, Selector, SqlError, Value};
 
@@ -12,8 +14,6 @@ use super::Stream;
 use super::read::rows_of;
 use crate::Failure;
 use crate::execute::evaluate::with_slots;
-use crate::execute::memory::Share;
-use crate::execute::spill::{self, RunFile};
 use crate::execute::{Context, Parameters};
 
 /// A larger table is made on another thread.
@@ -115,7 +115,7 @@ impl Parts {
             Some(file) => file,
             None => self
                 .file
-                .insert(RunFile::create(&cx.executor.spill_resources())?)
+                .insert(RunFile::create(&cx.executor.spill)?)
                 .clone(),
         };
         let each = std::mem::take(&mut self.each).into_iter();

@@ -6,12 +6,12 @@ use async_trait::async_trait;
 use base::{HashMap, HashSet};
 use binder::algebra::SetOperator;
 use planner::{Append, Distinct, Tally};
+use resources::spill::{Reordered, Reordering, Sorted, Sorter, by_columns};
 use types::{Duplicates, Value};
 
 use super::{Pulled, Source, Stream, pick};
 use crate::Failure;
 use crate::execute::memory::MemoryReservation;
-use crate::execute::spill::{Reordered, Reordering, Sorted, Sorter, by_columns};
 use crate::execute::{Context, Parameters, Row};
 
 /// The rows that have been met so far.
@@ -142,7 +142,7 @@ impl Tallying {
         base::rare!("sql: a set of rows spills");
         let width = self.counts.keys().next().map_or(0, Row::len);
         let mut sorted = self.sort_the_rest(cx, width).await?;
-        let mut output = Reordering::new(&cx.executor.spill_resources());
+        let mut output = Reordering::new(&cx.executor.spill);
         let (mut key, mut count) = (Row::new(), 0);
         while let Some(rows) = sorted.take(cx.batch_rows()).await? {
             cx.breathe(rows.len());
@@ -167,7 +167,7 @@ impl Tallying {
 
     /// After each key comes minus a count, or else a left row's number, from 1, and the row.
     async fn sort_the_rest(&mut self, cx: &Context<'_>, width: usize) -> Result<Sorted, Failure> {
-        let mut sorter = Sorter::of_rows(&cx.executor.spill_resources(), by_columns(0..width));
+        let mut sorter = Sorter::of_rows(&cx.executor.spill, by_columns(0..width));
         let marked = |key: Row, mark: i64, row: Row| -> Row {
             key.into_iter().chain([mark.into()]).chain(row).collect()
         };

@@ -13,6 +13,7 @@ use base::{HashSet, LocalFuture};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use planner::Shuffle;
+use resources::Share;
 use types::packed::{self, Run};
 use types::{Output, Selected, Selection, Selector, SqlError};
 
@@ -22,7 +23,6 @@ use super::read::rows_of;
 use super::{Pulled, Source};
 use crate::Failure;
 use crate::execute::evaluate::with_slots;
-use crate::execute::memory::Share;
 use crate::execute::{Context, Parameters, Row};
 
 const MAX_JOBS: usize = 14;

@@ -6,11 +6,11 @@
 
 use std::ops::Range;
 
+use resources::Share;
 use types::{Accumulator, Aggregate, SqlError, Value};
 
 use super::frame::Partition;
 use crate::execute::Context;
-use crate::execute::memory::Share;
 
 /// What an aggregate is fed from.
 #[derive(Clone, Copy)]

@@ -6,11 +6,11 @@ use std::rc::Rc;
 use async_trait::async_trait;
 use binder::algebra::SetCall;
 use planner::{ProjectSet, System, Values};
+use resources::spill::ListReader;
 use types::{Expr, Operation, SqlError, Value, row};
 
 use crate::execute::catalog_reads::{Lookup, rows_with_key};
 use crate::execute::routine::{Demand, Paused};
-use crate::execute::spill::ListReader;
 use crate::execute::trigger::Rows;
 
 use super::{Pace, Pulled, Source, Stream, pick};
@@ -130,7 +130,7 @@ impl Elements {
 }
 
 async fn next_of(records: &mut ListReader<Value>, cx: &Context<'_>) -> Result<Rows, SqlError> {
-    let record = Box::pin(records.next(cx)).await?;
+    let record = Box::pin(records.next(&cx.executor.spill)).await?;
     Ok(Box::new(record.into_iter().map(|it| Ok(vec![it]))))
 }
 

@@ -4,12 +4,12 @@
 //! that is sorted back into the order of the left side, on which a plan may rely.
 
 use planner::HashJoin;
+use resources::spill::{Reordered, Reordering, Sorted, Sorter, by_columns};
 use types::{Expr, Value};
 
 use super::Stream;
 use super::join::{Hashed, Matching};
 use crate::Failure;
-use crate::execute::spill::{Reordered, Reordering, Sorted, Sorter, by_columns};
 use crate::execute::{Context, Parameters, Row};
 
 /// Right rows with no partner come after all the left rows.
@@ -26,7 +26,7 @@ impl SpilledJoin<'_, '_> {
         base::rare!("sql: a hash join spills");
         let mut right = self.sort(right, &self.join.right_key).await?;
         let mut left = self.sort(left, &self.join.left_key).await?;
-        let mut output = Reordering::new(&self.cx.executor.spill_resources());
+        let mut output = Reordering::new(&self.cx.executor.spill);
         while right.peek().await?.is_some() {
             let matching = Matching::new(self.hash_some(&mut right).await?);
             let next_key = right.peek().await?.map(|row| self.key_of(row));
@@ -39,10 +39,7 @@ impl SpilledJoin<'_, '_> {
 
     /// Each row has its key before it, and its number after it.
     async fn sort(&self, input: &mut Stream, key: &[Expr]) -> Result<Sorted, Failure> {
-        let mut sorter = Sorter::of_rows(
-            &self.cx.executor.spill_resources(),
-            by_columns(0..key.len()),
-        );
+        let mut sorter = Sorter::of_rows(&self.cx.executor.spill, by_columns(0..key.len()));
         let mut numbers = (0..).map(Value::Integer);
         while let Some(rows) = input.next(self.cx).await? {
             let keys = self.cx.evaluate(key, &rows, self.parameters).await?;
@@ -67,7 +64,7 @@ impl SpilledJoin<'_, '_> {
     /// The next right rows. Those of one key stay together, unless it has a null and so matches nothing.
     async fn hash_some(&self, right: &mut Sorted) -> Result<Hashed, Failure> {
         let (mut hashed, mut last_key) = (Hashed::default(), Row::new());
-        let most_bytes = self.cx.executor.run_bytes();
+        let most_bytes = self.cx.executor.spill.run_bytes;
         loop {
             let belongs = |row: &Row| {
                 hashed.reservation.bytes() < most_bytes

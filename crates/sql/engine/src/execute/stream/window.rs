@@ -7,13 +7,13 @@ use std::rc::Rc;
 use async_trait::async_trait;
 use binder::algebra::{FrameEdge, FrameExclusion, WindowCall, WindowFunction};
 use planner::Window;
+use resources::Share;
 use types::{Expr, SqlError, SqlState, Value, row};
 
 use super::frame::Partition;
 use super::sliding::{Input, Sliding};
 use super::{Pace, Pulled, Source, Stream};
 use crate::Failure;
-use crate::execute::memory::Share;
 use crate::execute::{Context, Parameters, Row};
 
 pub struct Windowing {

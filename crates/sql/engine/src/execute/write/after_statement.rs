@@ -7,10 +7,10 @@ use base::{HashMap, HashSet, Key, TableId};
 use catalog::Table;
 use coordinator::{Change, Written};
 use planner::{Batch, Changes, Departure, Link, PlanContext};
+use resources::Share;
 use types::SqlError;
 
 use crate::execute::Context;
-use crate::execute::memory::Share;
 use crate::execute::watch::Watch;
 use crate::{Failure, SessionState};
 

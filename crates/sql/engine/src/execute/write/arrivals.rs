@@ -1,10 +1,10 @@
 //! The rows and entries that must wait to take their new keys until all others have left their old ones.
 
 use planner::{Batch, PackedBatch, Packer};
+use resources::spill::{ListReader, SpillList};
 use types::SqlError;
 
 use crate::execute::Context;
-use crate::execute::spill::{ListReader, SpillList};
 
 /// Full batches, in no order. Once their statement keeps much, further ones go to disk.
 #[derive(Default)]
@@ -35,7 +35,7 @@ impl Arrivals {
         let spilled = self.spilled.get_or_insert_default();
         assert!(spilled.reader.is_none(), "all arrive together");
         let packed = spilled.packer.pack(batch);
-        spilled.list.push(cx, packed, bytes).await
+        spilled.list.push(cx.budget(), packed, bytes).await
     }
 
     pub(super) async fn pop(&mut self, cx: &Context<'_>) -> Result<Option<Batch>, SqlError> {
@@ -46,7 +46,7 @@ impl Arrivals {
         }) = self.spilled.as_deref_mut()
         {
             let reader = reader.get_or_insert_with(|| std::mem::take(list).into_reader());
-            if let Some(packed) = reader.next(cx).await? {
+            if let Some(packed) = reader.next(&cx.executor.spill).await? {
                 return Ok(Some(packer.unpack(packed)));
             }
             self.spilled = None;

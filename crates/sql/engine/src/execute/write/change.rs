@@ -102,10 +102,14 @@ impl<S: RowSink> Writer<'_, '_, S> {
         let keys = Vec::from_iter(batch.keys().filter(|_| is_shared || is_late).cloned());
         let mutations = self
             .cx
+            .change_log()
             .describe_mutations(&self.write.target, &mut batch)
             .await;
         let answers = self.cx.send(self.table(), batch).await?;
-        self.cx.log_mutations(mutations, &answers).await?;
+        self.cx
+            .change_log()
+            .log_mutations(mutations, &answers)
+            .await?;
         for (key, written) in keys.iter().zip(&answers) {
             if is_shared && written.has_changed_row() {
                 self.cx.touch(key)?;

@@ -15,10 +15,10 @@ use catalog::{Catalog, Deferral, Oid, Table};
 use coordinator::Transaction;
 use parser::ast::{SetConstraints, Timing};
 use planner::{Link, PlanContext, Reference};
+use resources::Share;
 use types::SqlError;
 
 use crate::execute::firing_list::FiringList;
-use crate::execute::memory::Share;
 use crate::execute::trigger::Firing;
 use crate::execute::{Context, Executor, Run};
 use crate::{Charge, CommandTag, Failure, SessionState};

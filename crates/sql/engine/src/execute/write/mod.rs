@@ -100,7 +100,11 @@ impl Context<'_> {
             Box::pin(self.lock_parent_rows(&links)).await?;
         }
         let Some(first) = rounds.next() else {
-            return self.log_events(events).await.map(|()| Vec::new());
+            return self
+                .change_log()
+                .log_events(&self.run.event_order, events)
+                .await
+                .map(|()| Vec::new());
         };
         let mut written = self.send_round(table, first).await?;
         if !links.is_empty() {
@@ -111,7 +115,10 @@ impl Context<'_> {
         for round in rounds {
             self.send_round(table, round).await?;
         }
-        self.log_events(events).await.map(|()| written)
+        self.change_log()
+            .log_events(&self.run.event_order, events)
+            .await
+            .map(|()| written)
     }
 
     async fn send_round(

@@ -11,10 +11,10 @@ use base::{HashMap, Key};
 use catalog::Index;
 use coordinator::TxnError;
 use planner::{Home, Method};
+use resources::spill::{Sorted, Sorter, by_columns};
 use types::{SqlError, Value};
 
 use super::Writer;
-use crate::execute::spill::{Sorted, Sorter, by_columns};
 use crate::execute::{Context, Row};
 use crate::{Failure, RowSink};
 
@@ -108,8 +108,8 @@ impl<S: RowSink> Writer<'_, '_, S> {
             ]
         });
         let moves = self.moves.get_or_insert_with(|| {
-            let resources = self.cx.executor.spill_resources();
-            Moves(Sorter::of_rows(&resources, by_columns(0..2))).into()
+            let resources = &self.cx.executor.spill;
+            Moves(Sorter::of_rows(resources, by_columns(0..2))).into()
         });
         Box::pin(moves.0.add_rows(rows)).await
     }

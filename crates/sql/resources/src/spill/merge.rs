@@ -8,9 +8,8 @@ use std::sync::Arc;
 use types::{Aggregate, SortKey, SqlError, compare_rows};
 
 use super::run::Run;
-use super::{Entry, held_bytes};
-use crate::execute::Row;
-use crate::execute::memory::too_much;
+use super::{Entry, Row, held_bytes};
+use crate::budget::too_much;
 
 pub type Entries = Box<dyn Iterator<Item = Result<Entry, SqlError>> + Send>;
 

@@ -1,4 +1,4 @@
-//! Puts a statement's events in an order that a copy can follow a row at a time.
+//! Puts a statement's events in an order that a subscriber can follow a row at a time.
 //!
 //! A statement may move a row to a key that another of its rows has yet to leave, as `SET id = id + 1`
 //! does. So an event comes after whichever frees a key that it takes. That is a topological sort, which
@@ -12,35 +12,44 @@
 //!
 //! A statement changes each row once, so each key is freed at most once.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use base::{HashMap, Key};
 use changefeed::Part;
 use coordinator::{Aim, Change, Mode};
+use failure::Failure;
 use planner::{Events, RowEvent};
+use resources::{Budget, Share, count_rows};
+use types::SqlError;
 
-use super::precedence::Precedence;
-use super::spilled::SpilledEvents;
-use crate::Failure;
-use crate::execute::Context;
-use crate::execute::memory::Share;
+use crate::precedence::Precedence;
+use crate::spilled::SpilledEvents;
+use crate::statement::StatementLog;
 
 /// Events that take more than this part of a statement's memory go to disk.
 const SHARE_OF_MEMORY: usize = 16;
 
+/// The events of one statement that cannot be logged yet. It allocates nothing until there is one.
 #[derive(Default)]
-pub struct EventOrder {
+pub struct EventOrder(RefCell<Option<Box<Waiting>>>);
+
+#[derive(Default)]
+struct Waiting {
     /// By the order in which they were written.
     waiting: BTreeMap<u64, RowEvent>,
     /// Which of those frees each key.
     holders: HashMap<Key, u64>,
+    /// How many events it has been given, which is the next one's number.
     added: u64,
+    /// How many rows have left their keys, and how many of those have been stored at their new ones.
     moves: usize,
     arrivals: usize,
+    /// The memory that `waiting` takes.
     bytes: usize,
     share: Share,
-    /// If so, it has all that wait.
+    /// Present once the waiting events have outgrown memory. It then has all of them.
     spilled: Option<Box<SpilledEvents>>,
     /// Keeps a statement's other writes out while those are taken away to be added to.
     turn: Rc<tokio::sync::Mutex<()>>,
@@ -48,77 +57,93 @@ pub struct EventOrder {
 
 type Ordered = Vec<(RowEvent, Part)>;
 
-impl Context<'_> {
-    /// Logs those that can be by now, of these events and earlier ones.
-    pub(super) async fn log_in_order(&self, events: Events) -> Result<(), Failure> {
-        let turn = (self.run.event_order.borrow_mut().get_or_insert_default())
-            .turn
-            .clone();
-        let _turn = turn.lock().await;
-        for (event, part) in self.put_in_order(events).await? {
-            self.log_event(event, part).await?;
+impl EventOrder {
+    /// For the end of a statement.
+    pub fn check_all_logged(&self) -> Result<(), SqlError> {
+        match self.0.borrow().as_ref().is_none_or(|it| it.is_empty()) {
+            true => Ok(()),
+            false => Err(SqlError::internal(
+                "a statement has not logged all of its changes",
+            )),
         }
-        let spill =
-            (self.run.event_order.borrow_mut().as_mut()).and_then(|it| it.take_to_spill(self));
+    }
+
+    /// Logs whichever of these events, and of earlier ones, no longer wait for another.
+    pub(crate) async fn log(
+        &self,
+        log: &StatementLog<'_, '_>,
+        events: Events,
+    ) -> Result<(), Failure> {
+        let turn = (self.0.borrow_mut().get_or_insert_default()).turn.clone();
+        let _turn = turn.lock().await;
+        for (event, part) in self.put_in_order(log, events).await? {
+            log.log_event(event, part).await?;
+        }
+        let spill = (self.0.borrow_mut().as_mut()).and_then(|it| it.take_to_spill(log.budget));
         if let Some((spilled, events)) = spill {
-            Box::pin(self.spill_events(spilled, events)).await?;
+            Box::pin(self.spill_events(log, spilled, events)).await?;
         }
         Ok(())
     }
 
     async fn spill_events(
         &self,
+        log: &StatementLog<'_, '_>,
         mut spilled: Box<SpilledEvents>,
         events: Vec<RowEvent>,
     ) -> Result<(), Failure> {
         for event in events {
             spilled.add(event).await?;
-            self.breathe(1);
+            count_rows(1);
         }
-        if let Some(order) = &mut *self.run.event_order.borrow_mut() {
+        if let Some(order) = &mut *self.0.borrow_mut() {
             assert!(order.is_empty(), "no other write has had a turn");
-            order.charge_to(self)?;
+            order.charge_to(log.budget)?;
             if order.arrivals != order.moves {
                 order.spilled = Some(spilled);
                 return Ok(());
             }
         }
-        spilled.log(self).await
+        spilled.log(log).await
     }
 
-    async fn put_in_order(&self, events: Events) -> Result<Ordered, Failure> {
-        let is_large = (self.run.event_order.borrow().as_ref())
-            .is_some_and(|it| it.bytes > self.executor.settings.max_held_bytes / 64);
-        let are_keys_vacant = is_large && self.are_keys_vacant(&events.rows).await?;
-        let mut order = self.run.event_order.borrow_mut();
+    async fn put_in_order(
+        &self,
+        log: &StatementLog<'_, '_>,
+        events: Events,
+    ) -> Result<Ordered, Failure> {
+        let is_large = (self.0.borrow().as_ref())
+            .is_some_and(|it| it.bytes > log.budget.resources.max_held_bytes / 64);
+        let are_keys_vacant = is_large && are_keys_vacant(log, &events.rows).await?;
+        let mut order = self.0.borrow_mut();
         let order = &mut **order.get_or_insert_default();
         let ordered = order.add(events, are_keys_vacant);
-        order.charge_to(self)?;
+        order.charge_to(log.budget)?;
         Ok(ordered)
-    }
-
-    /// Whether no row is at any key to which these move. If so, they need not be kept until they arrive.
-    async fn are_keys_vacant(&self, events: &[RowEvent]) -> Result<bool, Failure> {
-        let keys = events
-            .iter()
-            .filter(|it| it.is_move())
-            .flat_map(|it| &it.takes);
-        let locks = keys.map(|key| (key.clone(), Change::lock(Mode::NoKeyUpdate, Aim::Key)));
-        let found = self.txn().await.write(locks.collect()).await?;
-        Ok(found.iter().all(|it| it.row().is_none()))
     }
 }
 
-impl EventOrder {
-    pub fn is_empty(&self) -> bool {
+/// Whether no row is at any key to which these move. If so, they need not be kept until they arrive.
+async fn are_keys_vacant(log: &StatementLog<'_, '_>, events: &[RowEvent]) -> Result<bool, Failure> {
+    let keys = events
+        .iter()
+        .filter(|it| it.is_move())
+        .flat_map(|it| &it.takes);
+    let locks = keys.map(|key| (key.clone(), Change::lock(Mode::NoKeyUpdate, Aim::Key)));
+    let found = log.txn.lock().await.write(locks.collect()).await?;
+    Ok(found.iter().all(|it| it.row().is_none()))
+}
+
+impl Waiting {
+    fn is_empty(&self) -> bool {
         self.waiting.is_empty() && self.spilled.is_none()
     }
 
     /// The events that are on disk, and those that should join them, if any should be there.
-    fn take_to_spill(&mut self, cx: &Context<'_>) -> Option<(Box<SpilledEvents>, Vec<RowEvent>)> {
-        let is_full = self.bytes > cx.executor.settings.max_held_bytes / SHARE_OF_MEMORY;
+    fn take_to_spill(&mut self, budget: Budget<'_>) -> Option<(Box<SpilledEvents>, Vec<RowEvent>)> {
+        let is_full = self.bytes > budget.resources.max_held_bytes / SHARE_OF_MEMORY;
         let spilled =
-            (self.spilled.take()).or_else(|| is_full.then(|| SpilledEvents::new(cx).into()))?;
+            (self.spilled.take()).or_else(|| is_full.then(|| SpilledEvents::new(budget).into()))?;
         (self.holders, self.bytes) = Default::default();
         Some((
             spilled,
@@ -126,8 +151,8 @@ impl EventOrder {
         ))
     }
 
-    fn charge_to(&mut self, cx: &Context<'_>) -> Result<(), Failure> {
-        Ok(cx.hold(&mut self.share, self.bytes)?)
+    fn charge_to(&mut self, budget: Budget<'_>) -> Result<(), Failure> {
+        Ok(budget.hold(&mut self.share, self.bytes)?)
     }
 
     fn keep(&mut self, event: RowEvent) {

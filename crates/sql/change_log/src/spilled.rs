@@ -5,14 +5,16 @@
 
 use base::codec;
 use changefeed::Part;
+use failure::Failure;
 use planner::RowEvent;
+use resources::spill::{Sorted, Sorter, by_columns};
+use resources::{Budget, Share, count_rows};
 use types::{SqlError, SqlState, Value};
 
-use super::precedence::Precedence;
-use crate::Failure;
-use crate::execute::memory::Share;
-use crate::execute::spill::{Sorted, Sorter, by_columns};
-use crate::execute::{Context, Row};
+use crate::precedence::Precedence;
+use crate::statement::StatementLog;
+
+type Row = Vec<Value>;
 
 /// Says that an event does not depart before it arrives.
 const NO_PLACE: u32 = u32::MAX;
@@ -29,10 +31,10 @@ pub struct SpilledEvents {
 }
 
 impl SpilledEvents {
-    pub fn new(cx: &Context<'_>) -> Self {
+    pub fn new(budget: Budget<'_>) -> Self {
         Self {
-            events: sorter(cx, 0),
-            keys: sorter(cx, 2),
+            events: sorter(budget, 0),
+            keys: sorter(budget, 2),
             count: 0,
         }
     }
@@ -58,12 +60,12 @@ impl SpilledEvents {
         self.events.add_rows([vec![encoded]]).await
     }
 
-    pub async fn log(self, cx: &Context<'_>) -> Result<(), Failure> {
-        let (mut share, mut placed) = (Share::default(), sorter(cx, 1));
-        let places = places(cx, self.keys, self.count, &mut share).await?;
+    pub async fn log(self, log: &StatementLog<'_, '_>) -> Result<(), Failure> {
+        let (mut share, mut placed) = (Share::default(), sorter(log.budget, 1));
+        let places = places(log, self.keys, self.count, &mut share).await?;
         let mut events = self.events.finish().await?;
         for [departure, last] in places {
-            let event = next(cx, &mut events).await?.expect("each has been stored");
+            let event = next(&mut events).await?.expect("each has been stored");
             let parts: &[_] = match departure {
                 NO_PLACE => &[(last, 0)],
                 _ => &[(departure, 1), (last, 2)],
@@ -75,12 +77,12 @@ impl SpilledEvents {
         }
         drop((share, events));
         let mut placed = placed.finish().await?;
-        while let Some(row) = next(cx, &mut placed).await? {
+        while let Some(row) = next(&mut placed).await? {
             let [_, Value::Integer(part), Value::Bytes(event)] = &row[..] else {
                 unreachable!("it was made above");
             };
             let event = codec::decode(event).map_err(|it| SqlError::internal(it.to_string()))?;
-            cx.log_event(event, PARTS[*part as usize]).await?;
+            log.log_event(event, PARTS[*part as usize]).await?;
         }
         Ok(())
     }
@@ -88,13 +90,14 @@ impl SpilledEvents {
 
 /// For each event, the place of its departure and that of its end.
 async fn places(
-    cx: &Context<'_>,
+    log: &StatementLog<'_, '_>,
     keys: Sorter,
     count: u32,
     share: &mut Share,
 ) -> Result<Vec<[u32; 2]>, SqlError> {
-    let (mut keys, mut edges, mut freed) = (keys.finish().await?, sorter(cx, 2), None::<Row>);
-    while let Some(row) = next(cx, &mut keys).await? {
+    let (mut keys, mut edges, mut freed) =
+        (keys.finish().await?, sorter(log.budget, 2), None::<Row>);
+    while let Some(row) = next(&mut keys).await? {
         if row[1] == false.into() {
             freed = Some(row);
         } else if let Some(holder) = freed.as_ref().filter(|it| it[0] == row[0]) {
@@ -107,11 +110,13 @@ async fn places(
     let (mut edges, mut precedence) = (edges.finish().await?, Precedence::default());
     let number = |it: &Value| it.as_integer().map_or(0, |it| it as u32);
     let bytes = size_of::<[u32; 2]>() * count as usize;
-    cx.hold(share, bytes + precedence.size_bytes(count))?;
-    while let Some(rows) = edges.take(cx.batch_rows()).await? {
+    log.budget
+        .hold(share, bytes + precedence.size_bytes(count))?;
+    while let Some(rows) = edges.take(log.batch_rows).await? {
         (rows.iter()).for_each(|it| precedence.add(number(&it[0]), number(&it[1])));
-        cx.hold(share, bytes + precedence.size_bytes(count))?;
-        cx.breathe(rows.len());
+        log.budget
+            .hold(share, bytes + precedence.size_bytes(count))?;
+        count_rows(rows.len());
     }
     let (mut places, mut place) = (vec![[NO_PLACE; 2]; count as usize], 0);
     precedence.sort(count, |event, part| {
@@ -122,11 +127,11 @@ async fn places(
 }
 
 /// It sorts by the first `columns`.
-fn sorter(cx: &Context<'_>, columns: usize) -> Sorter {
-    Sorter::of_rows(&cx.executor.spill_resources(), by_columns(0..columns))
+fn sorter(budget: Budget<'_>, columns: usize) -> Sorter {
+    Sorter::of_rows(budget.resources, by_columns(0..columns))
 }
 
-async fn next(cx: &Context<'_>, rows: &mut Sorted) -> Result<Option<Row>, SqlError> {
-    cx.breathe(1);
+async fn next(rows: &mut Sorted) -> Result<Option<Row>, SqlError> {
+    count_rows(1);
     rows.next_if(|_| true).await
 }

@@ -16,7 +16,7 @@ pub use list::{ListReader, SpillList};
 pub use run::{Quota, Resources, Run, RunFile};
 pub use sorter::{Sorted, Sorter};
 
-use super::Row;
+type Row = Vec<Value>;
 
 /// A row, or a group's key and its partial aggregates.
 pub type Entry = (Row, Vec<Accumulator>);

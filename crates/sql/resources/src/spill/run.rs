@@ -14,7 +14,6 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Entry, held_bytes};
 use crate::Memory;
-use crate::execute::Executor;
 
 /// Larger runs would be fewer, but would keep the sorting threads waiting for longer.
 const MAX_RUN_BYTES: usize = 16 << 20;
@@ -44,26 +43,22 @@ impl Quota {
 #[derive(Clone)]
 pub struct Resources {
     pub(super) host: Host,
-    pub(super) memory: Memory,
+    pub(crate) memory: Memory,
     quota: Quota,
     /// How much is sorted at once. A sorter holds a few times this.
     pub run_bytes: usize,
-    /// The most that one group may take.
-    pub(super) max_entry_bytes: usize,
+    /// The most that one statement may hold in memory, and so the most that one group may take.
+    pub max_held_bytes: usize,
 }
 
-impl Executor {
-    pub(in crate::execute) fn run_bytes(&self) -> usize {
-        (self.settings.max_held_bytes / 32).clamp(MIN_RUN_BYTES, MAX_RUN_BYTES)
-    }
-
-    pub(in crate::execute) fn spill_resources(&self) -> Resources {
-        Resources {
-            host: self.host.clone(),
-            memory: self.memory.clone(),
-            quota: self.settings.scratch.clone(),
-            run_bytes: self.run_bytes(),
-            max_entry_bytes: self.settings.max_held_bytes,
+impl Resources {
+    pub fn new(host: &Host, memory: &Memory, quota: &Quota, max_held_bytes: usize) -> Self {
+        Self {
+            host: host.clone(),
+            memory: memory.clone(),
+            quota: quota.clone(),
+            run_bytes: (max_held_bytes / 32).clamp(MIN_RUN_BYTES, MAX_RUN_BYTES),
+            max_held_bytes,
         }
     }
 }

@@ -13,9 +13,7 @@ use types::SqlError;
 use super::Resources;
 use super::run::{Block, RunFile};
 use super::sorter::Job;
-use crate::Charge;
-use crate::execute::Context;
-use crate::execute::memory::Share;
+use crate::{Budget, Charge, Share};
 
 pub trait Item: Clone + Serialize + DeserializeOwned + Send + 'static {}
 
@@ -53,17 +51,17 @@ impl<T: Item> SpillList<T> {
     /// Adds an item that takes `bytes`, at once. The future borrows nothing, and waits for the disk.
     pub fn push(
         &mut self,
-        cx: &Context<'_>,
+        budget: Budget<'_>,
         item: T,
         bytes: usize,
     ) -> impl Future<Output = Result<(), SqlError>> + use<T> {
-        let mut charge = cx.executor.memory.charge();
+        let mut charge = budget.resources.memory.charge();
         charge.set(bytes);
         self.held.push_back(Rc::new((item, charge)));
         self.held_bytes += bytes;
-        let writing = match self.held_bytes > cx.executor.run_bytes() {
-            true => self.spill(&cx.executor.spill_resources()).map(Some),
-            false => (cx.hold(&mut Share::default(), self.held_bytes)).map(|()| None),
+        let writing = match self.held_bytes > budget.resources.run_bytes {
+            true => self.spill(budget.resources).map(Some),
+            false => (budget.hold(&mut Share::default(), self.held_bytes)).map(|()| None),
         };
         async move {
             match writing? {
@@ -108,17 +106,14 @@ pub struct ListReader<T> {
 }
 
 impl<T: Item> ListReader<T> {
-    pub async fn next(&mut self, cx: &Context<'_>) -> Result<Option<T>, SqlError> {
+    pub async fn next(&mut self, resources: &Resources) -> Result<Option<T>, SqlError> {
         if self.loaded.len() == 0
             && let Some(spilled) = self.rest.spilled.front().cloned()
         {
             let (file, block) = (spilled.file, spilled.block.await?);
-            self.charge = cx.executor.memory.charge();
-            (self
-                .charge
-                .await_room(&cx.executor.host, spilled.held_bytes))
-            .await?;
-            let (resources, read) = (cx.executor.spill_resources(), move || file.read(&block));
+            self.charge = resources.memory.charge();
+            (self.charge.await_room(&resources.host, spilled.held_bytes)).await?;
+            let read = move || file.read(&block);
             let items: Vec<T> = (resources.start(Pool::Moderate, Charge::default(), read)).await?;
             self.loaded = items.into_iter();
             self.rest.spilled.pop_front();

@@ -9,9 +9,8 @@ use types::{Output, Selected, Selection, SortKey, SqlError, Value, row};
 
 use super::merge::{Entries, Goal};
 use super::run::{Run, RunFile};
-use super::{Entry, Resources, by_columns, held_bytes};
+use super::{Entry, Resources, Row, by_columns, held_bytes};
 use crate::Charge;
-use crate::execute::Row;
 
 /// How many of one sorter's runs are sorted and written at once.
 const MAX_JOBS: usize = 4;
@@ -87,7 +86,7 @@ impl Sorter {
                 order,
                 limit,
                 aggregates,
-                max_entry_bytes: resources.max_entry_bytes,
+                max_entry_bytes: resources.max_held_bytes,
             }),
             open: Vec::new(),
             charge: resources.memory.charge(),

@@ -41,6 +41,9 @@ pub struct Args {
     /// How many copies each shard has: 3, or 5 to survive any two data nodes. It cannot be changed later
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = parse_copies)]
     copies: usize,
+    /// Stretch the cluster over these regions, separated by commas. The leaders stay in the first that is up
+    #[arg(long, value_name = "REGIONS", value_delimiter = ',')]
+    regions: Vec<String>,
     /// How long to wait for the nodes [default: 60, or a day if it has just made the token]
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u32>,
@@ -83,7 +86,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         copies: args.copies,
         timeout: deadline.saturating_duration_since(Instant::now()),
     };
-    let outcome = (args.target).ask(async move |admin| Ok(admin.init(options).await?));
+    let regions = args.regions;
+    let outcome =
+        (args.target).ask(async move |admin| Ok(admin.init_in(&regions, options).await?));
     let is_founded = (outcome.as_ref().err())
         .is_none_or(|error| error.downcast_ref() == Some(&InitError::AlreadyFounded));
     if let Some(operator) = operator.as_ref().filter(|_| is_founded) {

@@ -4,7 +4,9 @@
 //! of the ordinary is listed.
 
 use bytesize::ByteSize;
-use node::{ClusterStatus, GroupStatus, NodeState, NodeStatus, Role, ShardStatus, Standing};
+use node::{
+    ClusterStatus, GroupStatus, NodeState, NodeStatus, RegionStatus, Role, ShardStatus, Standing,
+};
 
 use crate::output::{cell, table};
 
@@ -32,6 +34,9 @@ pub fn render(status: &ClusterStatus, detail: Detail) -> String {
     } else {
         parts.extend([census(&status.nodes), remarkable_nodes(&status.nodes)]);
         parts.extend(shares(&status.nodes));
+    }
+    if !status.regions.is_empty() {
+        parts.push(region_table(&status.regions));
     }
     if status.cluster.is_some() && detail.lists_all(status.shards.len()) {
         parts.push(group_table(status));
@@ -189,6 +194,22 @@ fn groups(
     fixed.chain(shards)
 }
 
+fn region_table(regions: &[RegionStatus]) -> String {
+    let row = |region: &RegionStatus| {
+        let primary = if region.primary { " (primary)" } else { "" };
+        [
+            format!("{}{primary}", region.name),
+            format!("{} of {}", region.nodes_up, region.nodes),
+            region.leaders.to_string(),
+            (if region.can_be_lost { "yes" } else { "no" }).to_owned(),
+        ]
+    };
+    table(
+        ["REGION", "NODES UP", "LEADS", "COULD BE LOST"],
+        regions.iter().map(row),
+    )
+}
+
 fn group_table(status: &ClusterStatus) -> String {
     let rows = groups(status).map(|(name, group, shard)| {
         [
@@ -244,6 +265,7 @@ mod tests {
             cluster: Some(ClusterId(1)),
             established: true,
             nodes: Vec::new(),
+            regions: Vec::new(),
             oracle: led.clone(),
             map: led.clone(),
             shards: vec![ShardStatus {

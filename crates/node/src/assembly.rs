@@ -244,7 +244,7 @@ impl Assembly {
                 false => Word::awaited(),
             };
             self.take_seat(&bootstrap_record, word, &replicas, store, &map_replica);
-            oracle_membership::follow(notary, replicas).await;
+            oracle_membership::follow(id, notary, replicas).await;
         });
         Ok(node)
     }

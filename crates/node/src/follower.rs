@@ -75,12 +75,10 @@ impl Follower {
             .nodes_of(placement::Role::Data)
             .filter(|_| !base::planted!("swap-across-zones"));
         let sites = nodes.map(|it| {
-            (
-                it.id,
-                multiraft::Site::new(it.machine(), it.zone.as_deref()),
-            )
+            let site = multiraft::Site::new(it.machine(), it.zone.as_deref());
+            (it.id, site.in_region(it.region()))
         });
-        self.cores.commons().set_sites(sites.collect());
+        self.cores.commons().set_sites(self.id, sites.collect());
         self.discard_the_unwanted(map);
         for shard in map.shards().iter().filter(|it| it.is_held_by(self.id)) {
             self.old_copies.forget(shard.id);

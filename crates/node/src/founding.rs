@@ -116,7 +116,9 @@ impl Notary {
     ) -> Result<Membership, StartError> {
         let (mut heard, began) = (Vec::new(), self.host.now());
         loop {
-            let purpose = match self.is_asked_to_found.take() {
+            // To go on asking so would keep distant oracles from ever copying the record that it has written.
+            let has_record = self.stance.borrow().bootstrap_record.is_some();
+            let purpose = match self.is_asked_to_found.take() && !has_record {
                 true => AskStance::ToFound,
                 false => AskStance::ToKnow,
             };

@@ -47,6 +47,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Vouch => Bodies::request::<map::Vouch>(),
         Method::Stand => Bodies::request::<map::Stand>(),
         Method::Divide => Bodies::request::<map::Divide>(),
+        Method::SetRegions => Bodies::request::<map::SetRegions>(),
         Method::Raft => multiraft::fuzz::RAFT,
         Method::Snapshot => multiraft::fuzz::SNAPSHOT,
         Method::Timestamps => oracle::fuzz::TIMESTAMPS,

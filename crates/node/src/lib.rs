@@ -40,8 +40,8 @@ mod stop;
 
 pub use admin::{
     Access, AccessError, Admin, Archive, Drain, Finalized, InitError, InitOptions, LastCopy, Later,
-    Loss, Objection, Progress, RecoverError, RecoveryPlan, SpareError, SplitError, SplitOrder,
-    Spread, UpgradeError, VouchError,
+    Loss, Objection, Progress, RecoverError, RecoveryPlan, RegionsError, SpareError, SplitError,
+    SplitOrder, Spread, UpgradeError, VouchError,
 };
 pub use assembly::{Node, start};
 pub use budget::{Budget, Share};
@@ -49,7 +49,7 @@ pub use config::{Config, Settings, StartError};
 pub use front::{Front, Headcount};
 pub use older_cluster::{OlderCluster, refuse_older_cluster};
 pub use placement::{
-    ClusterStatus, GroupStatus, Health, NodeState, NodeStatus, Refusal, Role, ShardStatus,
-    Standing, Unavailable,
+    ClusterStatus, GroupStatus, Health, NodeState, NodeStatus, Refusal, RegionStatus, Role,
+    ShardStatus, Standing, Unavailable,
 };
 pub use shard::{Discard, Fate};

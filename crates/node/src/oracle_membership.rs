@@ -162,7 +162,7 @@ fn has_every_holder(map: &ClusterMap, reports: &[Report]) -> bool {
 }
 
 /// Aims this oracle's replicas at each new replica set.
-pub(crate) async fn follow(notary: Rc<Notary>, replicas: Replicas) {
+pub(crate) async fn follow(own: base::NodeId, notary: Rc<Notary>, replicas: Replicas) {
     let mut known = None;
     loop {
         let is_news =
@@ -171,6 +171,11 @@ pub(crate) async fn follow(notary: Rc<Notary>, replicas: Replicas) {
             .bootstrap_record_when(is_news)
             .await
             .oracle_membership;
+        // Oracles are replaced one at a time, so only their regions matter.
+        let site =
+            |it: &placement::NodeInfo| (it.id, multiraft::Site::default().in_region(it.region()));
+        let sites = oracle_membership.oracles().iter().map(site);
+        replicas.commons().set_sites(own, sites.collect());
         for group in [GroupId::ORACLE, GroupId::MAP] {
             replicas.aim(group, oracle_membership.replica_set(group));
         }

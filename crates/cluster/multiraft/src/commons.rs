@@ -26,7 +26,7 @@ pub struct Commons {
     /// Whether this node has led the oracle since then. That is work, but logs little.
     pub(crate) has_led_oracle: Flag,
     errands: Errands,
-    sites: Mutex<BTreeMap<NodeId, Site>>,
+    sites: Mutex<Sites>,
     is_cut_off: AtomicBool,
     is_damaged: AtomicBool,
     is_out_of_room: AtomicBool,
@@ -34,6 +34,13 @@ pub struct Commons {
     is_slow: AtomicBool,
     slowness: Mutex<Option<Sickness>>,
     boards: Mutex<Vec<Arc<Mutex<Board>>>>,
+}
+
+/// Where this node and its peers are.
+#[derive(Default)]
+struct Sites {
+    own: Site,
+    by_node: BTreeMap<NodeId, Site>,
 }
 
 /// What one thread shows the others of its groups, as of its last turn.
@@ -103,12 +110,24 @@ impl Commons {
     }
 
     /// Says which nodes may fail together, so that a move never puts more voters there than it will leave.
-    pub fn set_sites(&self, sites: BTreeMap<NodeId, Site>) {
-        *lock(&self.sites) = sites;
+    /// This node is the one that is called `own`.
+    pub fn set_sites(&self, own: NodeId, by_node: BTreeMap<NodeId, Site>) {
+        let own = by_node.get(&own).copied().unwrap_or_default();
+        *lock(&self.sites) = Sites { own, by_node };
     }
 
     pub(crate) fn site(&self, node: NodeId) -> Site {
-        lock(&self.sites).get(&node).copied().unwrap_or_default()
+        lock(&self.sites)
+            .by_node
+            .get(&node)
+            .copied()
+            .unwrap_or_default()
+    }
+
+    /// Whether `node` is in another region, so that a long round trip to it is nobody's fault.
+    pub(crate) fn is_distant(&self, node: NodeId) -> bool {
+        let sites = lock(&self.sites);
+        (sites.by_node.get(&node)).is_some_and(|it| !it.shares_a_region_with(sites.own))
     }
 
     /// Says whether its store has damage, which a leader's reads could meet.

@@ -16,6 +16,8 @@
 //! So a majority of the voters and the demoted together always holds a voter that has every commit.
 //! Meanwhile another voter may be swapped, and the demoted keep their places.
 
+mod regions;
+
 use base::{NodeId, codec};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -53,18 +55,33 @@ pub enum Stage {
     Joint,
 }
 
-/// Hashes of the names of the machine and the zone with which a node may fail.
+/// Hashes of the names of the machine, the zone and the region with which a node may fail.
 #[derive(Clone, Copy, Default)]
 pub struct Site {
     machine: u64,
     /// That of its machine, if it has no zone.
     zone: u64,
+    /// Nodes that name no region all have the same.
+    region: u64,
 }
 
 impl Site {
     pub fn new(machine: &str, zone: Option<&str>) -> Self {
         let [machine, zone] = [machine, zone.unwrap_or(machine)].map(|it| xxh3_64(it.as_bytes()));
-        Self { machine, zone }
+        Self {
+            machine,
+            zone,
+            region: 0,
+        }
+    }
+
+    pub fn in_region(self, region: Option<&str>) -> Self {
+        let region = region.map_or(0, |it| xxh3_64(it.as_bytes()));
+        Self { region, ..self }
+    }
+
+    pub(crate) fn shares_a_region_with(self, other: Self) -> bool {
+        self.region == other.region
     }
 }
 
@@ -299,7 +316,11 @@ impl Configuration {
 
     /// Returns nothing if the next step is for another leader to take.
     fn advance(&mut self, leader: NodeId, health: impl Fn(NodeId) -> Health) -> Option<()> {
-        let (demoted, voters) = (Vec::from_iter(self.demoted().cloned()), self.voters.clone());
+        let (mut demoted, voters) = (Vec::from_iter(self.demoted().cloned()), self.voters.clone());
+        if self.swap.is_none() && self.choose_swap(leader, &health).is_none() {
+            let in_the_way = self.demoted_in_the_way(&health);
+            demoted.sort_by_key(|it| Some(it.node) == in_the_way);
+        }
         self.swap = match self.swap {
             Some((swap, Stage::Joint)) if swap.outgoing == Some(leader) => return None,
             Some((swap, Stage::Joint)) => {
@@ -340,7 +361,8 @@ impl Configuration {
 
     /// A voter leaves only for a learner that has a copy, unless no more are wanted. The first to
     /// go is one that is of no help, and the last is the leader. But a machine or a zone that has all the
-    /// voters that the goal gives it takes a newcomer only in exchange for one of its own.
+    /// voters that the goal gives it takes a newcomer only in exchange for one of its own. So does a region, which
+    /// is a [firm rule](regions).
     ///
     /// A vacancy is filled first, unless it is kept for a demoted member that is wanted and still away.
     fn step_to_goal(&self, leader: NodeId, health: impl Fn(NodeId) -> Health) -> Option<Swap> {
@@ -358,7 +380,9 @@ impl Configuration {
                 && !base::planted!("await-the-demoted")
         };
         if self.vacancies() > self.promotable().filter(is_kept).count() {
-            let missing = missing.filter(|&node| !is_full(node, |it| it.zone));
+            let missing = missing.filter(|&node| {
+                !is_full(node, |it| it.zone) && self.keeps_regions_apart(node, None, &health)
+            });
             let mut candidates = missing.chain(self.demoted().map(|it| it.node));
             let returned = || self.promotable().find(|&it| health(it).is_prompt);
             let (incoming, outgoing) = (Some(candidates.find(is_ready).or_else(returned)?), None);
@@ -377,7 +401,11 @@ impl Configuration {
             })
         };
         let outgoing = unwanted.min_by_key(|&node| {
-            let crowding = (crowds(node, |it| it.machine), crowds(node, |it| it.zone));
+            let crowding = (
+                incoming.is_some_and(|it| !self.keeps_regions_apart(it, Some(node), &health)),
+                crowds(node, |it| it.machine),
+                crowds(node, |it| it.zone),
+            );
             (crowding, health(node).is_proven(), node == leader)
         });
         incoming.or(outgoing).map(|_| Swap { incoming, outgoing })

@@ -84,6 +84,12 @@ pub enum Refusal {
          the node on an empty one"
     )]
     AheadOfTheMap(ShardId),
+    #[error(
+        "this node must name one of the cluster's regions, which are {}\n\
+         hint: start it with --zone REGION/ZONE. For a new region, first run `ledgerline regions add NAME`",
+        .0.join(", ")
+    )]
+    UnlistedRegion(Vec<String>),
 }
 
 impl Refusal {
@@ -172,6 +178,10 @@ impl ClusterMap {
         }
         if membership.is_some() || applicant.role == Role::Oracle && !self.is_established() {
             return Err(Refusal::Unknown);
+        }
+        // A misspelt region would count as one of its own, and hide that another has a majority.
+        if applicant.role != Role::Coordinator && !self.regions().admit(applicant.region()) {
+            return Err(Refusal::UnlistedRegion(self.regions().names().to_vec()));
         }
         if self.members().count() - displaced.len() >= MAX_NODES {
             return Err(Refusal::Full);

@@ -23,7 +23,7 @@ use base::{NodeId, ShardId};
 use self::draft::Draft;
 pub(crate) use self::draft::width;
 use crate::map::Change;
-use crate::{ClusterMap, Room, Settings, Standing};
+use crate::{ClusterMap, Room, Settings, ShardInfo, Standing};
 
 /// How the cluster is faring, as far as the map's leader has heard.
 #[derive(Clone, Debug, Default)]
@@ -55,7 +55,11 @@ pub(crate) fn has_cause(map: &ClusterMap, load: &Load) -> bool {
     let moving = map.shards().iter().filter(|shard| shard.is_moving());
     let is_exhausted =
         |node| (load.headroom.get(node)).is_some_and(|it| it.room() == Room::Exhausted);
+    let is_in_order = |shard: &ShardInfo| {
+        (shard.replicas.iter()).is_sorted_by_key(|it| map.regions().rank(map.node(*it)))
+    };
     load.usage.is_some()
+        || !map.regions().is_empty() && !map.shards().iter().all(is_in_order)
         || holders.any(|&node| map.node(node).standing != Standing::Active)
         || moving.flat_map(|shard| &shard.replicas).any(is_exhausted)
 }

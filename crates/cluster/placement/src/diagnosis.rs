@@ -2,6 +2,7 @@
 
 mod health;
 mod prognosis;
+mod regions;
 mod upgrade;
 mod words;
 
@@ -49,8 +50,10 @@ impl Survey {
             oracle: self.group(map, GroupId::ORACLE, oracles()),
             map: self.group(map, GroupId::MAP, oracles()),
             shards: shards.collect(),
+            regions: Vec::new(),
         };
         status.add_up_shares();
+        status.regions = self.regions(map, &status);
         self.add_advice(map, &mut status);
         status
     }
@@ -157,6 +160,7 @@ impl Survey {
             oracle: group.clone(),
             map: group,
             shards: Vec::new(),
+            regions: Vec::new(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! Where the shards of a new cluster go.
 //!
-//! The data nodes stand in a ring, with those of one machine or zone as far apart as they can be. Shards
+//! The data nodes stand in a ring, with those of one machine, zone or region as far apart as they can be. Shards
 //! are spaced evenly round it, and each is held by its leader and the next nodes that are apart.
 //! So a node shares shards with only four neighbours, or with five copies eight, whatever the size of the cluster: its Raft
 //! traffic batches well, and few triples of failed nodes can take a shard with them.
@@ -48,10 +48,11 @@ pub(crate) fn lay_out(nodes: &[&NodeInfo], count: usize, copies: usize) -> Vec<S
     shards.collect()
 }
 
-/// Orders `nodes` so that neighbours are in different zones and on different machines.
+/// Orders `nodes` so that neighbours are in different regions and zones, and on different machines.
 pub(crate) fn ring<'a>(nodes: &[&'a NodeInfo]) -> Vec<&'a NodeInfo> {
     let by_machine = deal(nodes, NodeInfo::machine);
-    deal(&by_machine, |node| &node.zone)
+    let by_zone = deal(&by_machine, |node| &node.zone);
+    deal(&by_zone, NodeInfo::region)
 }
 
 /// Deals the nodes like cards, largest suit first, into as many hands as that suit has cards. No
@@ -88,9 +89,10 @@ pub(crate) fn replica_set<'a>(
     chosen
 }
 
-/// How many pairs of copies share a machine, and how many a zone. The first matters more.
+/// How many pairs of copies share a region, a machine, and a zone. They matter in that order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Crowding {
+    regions: usize,
     machines: usize,
     zones: usize,
 }
@@ -98,6 +100,7 @@ pub(crate) struct Crowding {
 pub(crate) fn crowding(nodes: &[&NodeInfo]) -> Crowding {
     let each = (1..nodes.len()).map(|place| likeness(&nodes[..place], nodes[place]));
     each.fold(Crowding::default(), |sum, it| Crowding {
+        regions: sum.regions + it.regions,
         machines: sum.machines + it.machines,
         zones: sum.zones + it.zones,
     })
@@ -106,6 +109,7 @@ pub(crate) fn crowding(nodes: &[&NodeInfo]) -> Crowding {
 /// No replica set of these nodes is less crowded than this.
 pub(crate) fn least_crowding(nodes: &[&NodeInfo], copies: usize) -> Crowding {
     Crowding {
+        regions: fewest_pairs(nodes.iter().map(|node| node.region()), copies),
         machines: fewest_pairs(nodes.iter().map(|node| node.machine()), copies),
         zones: fewest_pairs(nodes.iter().map(|node| &node.zone), copies),
     }
@@ -138,6 +142,10 @@ fn fewest_pairs(places: impl Iterator<Item = impl Ord>, copies: usize) -> usize 
 
 fn likeness(earlier: &[&NodeInfo], node: &NodeInfo) -> Crowding {
     Crowding {
+        regions: earlier
+            .iter()
+            .filter(|it| it.region() == node.region())
+            .count(),
         machines: earlier
             .iter()
             .filter(|it| it.machine() == node.machine())

@@ -49,15 +49,15 @@ pub use holdings::{Holdings, Inventory};
 pub use incarnation::{Bulletin, Gap, Incarnation};
 pub use layout::{MAX_COPIES, MAX_SHARDS, REPLICAS, crowds_by_leaving};
 pub use map::{
-    ClusterMap, LostMaps, NodeInfo, OracleMembership, Profile, Role, ShardInfo, Split, Stage,
-    Standing,
+    ClusterMap, LostMaps, MIN_REGIONS, NodeInfo, OracleMembership, Profile, Regions, Role,
+    ShardInfo, Split, Stage, Standing, region_of,
 };
 pub use map_replica::MapReplica;
 pub use report::{OracleCommits, Report, Reporter};
 pub use room::{Headroom, Room};
 pub use settings::Settings;
 pub use shard_report::{ShardReport, Timeline};
-pub use status::{ClusterStatus, GroupStatus, NodeState, NodeStatus, ShardStatus};
+pub use status::{ClusterStatus, GroupStatus, NodeState, NodeStatus, RegionStatus, ShardStatus};
 pub use storage::DiskSpace;
 pub use survey::{Survey, Unavailable};
 pub use vitals::{Vitals, Warning};

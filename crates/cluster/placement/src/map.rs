@@ -5,6 +5,7 @@ mod lineage;
 mod merge;
 mod node;
 mod oracle_membership;
+mod regions;
 mod relays;
 mod restore;
 mod shard;
@@ -19,9 +20,10 @@ pub(crate) use self::change::Change;
 use self::lineage::Lineage;
 pub(crate) use self::lineage::Revision;
 pub use self::merge::LostMaps;
-pub use self::node::{NodeInfo, Profile, Role, Standing};
+pub use self::node::{NodeInfo, Profile, Role, Standing, region_of};
 pub use self::oracle_membership::OracleMembership;
 use self::oracle_membership::Seating;
+pub use self::regions::{MIN_REGIONS, Regions};
 pub use self::shard::{ShardInfo, Split, Stage};
 use crate::Refusal;
 
@@ -52,7 +54,7 @@ pub struct ClusterMap {
 }
 
 /// The first two are stored as `false` and `true` are, which is what earlier formats have here.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Establishment {
     Pending,
     BeforeLocales,
@@ -60,6 +62,12 @@ enum Establishment {
     Upgraded {
         version: ClusterVersion,
         predates_locales: bool,
+    },
+    /// The same, for a cluster that has regions. It needs cluster version 8.
+    Stretched {
+        version: ClusterVersion,
+        predates_locales: bool,
+        regions: Vec<String>,
     },
 }
 
@@ -253,8 +261,12 @@ impl ClusterMap {
         match self.establishment {
             Establishment::Upgraded {
                 predates_locales, ..
+            }
+            | Establishment::Stretched {
+                predates_locales, ..
             } => predates_locales,
-            other => other == Establishment::BeforeLocales,
+            Establishment::BeforeLocales => true,
+            Establishment::Pending | Establishment::WithLocales => false,
         }
     }
 
@@ -266,7 +278,9 @@ impl ClusterMap {
     /// The version to which it was last upgraded. Each release takes a map that has none for its own oldest.
     pub(crate) fn recorded_version(&self) -> Option<ClusterVersion> {
         match self.establishment {
-            Establishment::Upgraded { version, .. } => Some(version),
+            Establishment::Upgraded { version, .. } | Establishment::Stretched { version, .. } => {
+                Some(version)
+            }
             _ => None,
         }
     }

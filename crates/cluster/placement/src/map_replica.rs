@@ -29,8 +29,8 @@ use self::roll::Roll;
 use crate::edition::Edition;
 use crate::map::MAX_WITNESSES;
 use crate::messages::{
-    AskReport, AskView, Divide, Heartbeat, HeartbeatReply, Join, JoinReply, LayOut, Setback, Stand,
-    TIMEOUT, Upgrade, View,
+    AskReport, AskView, Divide, Heartbeat, HeartbeatReply, Join, JoinReply, LayOut, SetRegions,
+    Setback, Stand, TIMEOUT, Upgrade, View,
 };
 use crate::{ClusterMap, OracleMembership, Refusal, Report, Reporter, Role, Settings, Standing};
 
@@ -102,6 +102,8 @@ impl MapReplica {
         server.serve(move |request| this.clone().stand(request));
         let this = state.clone();
         server.serve(move |request| this.clone().divide(request));
+        let this = state.clone();
+        server.serve(move |request| this.clone().set_regions(request));
         let this = state.clone();
         server.serve(move |request| this.clone().upgrade(request));
         let (this, own) = (state.clone(), reporter.clone());
@@ -239,6 +241,10 @@ impl State {
 
     async fn divide(self: Rc<Self>, request: Divide) -> Result<Option<ShardId>, Setback> {
         self.leader()?.divide(request).await
+    }
+
+    async fn set_regions(self: Rc<Self>, request: SetRegions) -> Result<Vec<String>, Setback> {
+        self.leader()?.set_regions(request).await
     }
 
     async fn upgrade(self: Rc<Self>, request: Upgrade) -> Result<ClusterVersion, Setback> {

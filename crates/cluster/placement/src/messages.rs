@@ -124,6 +124,14 @@ pub struct MarkFormat(pub ClusterVersion);
 #[derive(Serialize, Deserialize)]
 pub struct Upgrade(pub ClusterVersion);
 
+/// Asks the map's leader to list the regions as `to`, if they are still listed as `from`. The reply is the
+/// list afterwards.
+#[derive(Serialize, Deserialize)]
+pub struct SetRegions {
+    pub from: Vec<String>,
+    pub to: Vec<String>,
+}
+
 /// Asks any node how it is.
 #[derive(Serialize, Deserialize)]
 pub struct AskReport;
@@ -195,6 +203,7 @@ request!(Stand, Stand, Result<Standing, Setback>);
 request!(Divide, Divide, Result<Option<ShardId>, Setback>);
 request!(MarkFormat, MarkFormat, bool);
 request!(Upgrade, Upgrade, Result<ClusterVersion, Setback>);
+request!(SetRegions, SetRegions, Result<Vec<String>, Setback>);
 request!(AskReport, Report, Report);
 request!(AskView, View, View);
 request!(Vouch, Vouch, Option<Vec<Result<(), VouchError>>>);

@@ -132,7 +132,7 @@ fn loses_its_heir(map: &ClusterMap, node: NodeId, lost: &[NodeId]) -> bool {
             |others| crate::crowds_by_leaving(map.node(node), others, map.copies(), place_of);
         crowds(&after) && !crowds(&before)
     };
-    (comes_to_crowd(|it| Some(it.machine())) || comes_to_crowd(|it| it.zone.as_deref()))
+    (comes_to_crowd(|it| Some(it.machine())) || comes_to_crowd(|it| it.zone.as_deref()) || comes_to_crowd(NodeInfo::region))
         // With too few nodes, a drain waits for another.
         && after.len() >= map.copies()
         && !base::planted!("drain-with-no-heir")

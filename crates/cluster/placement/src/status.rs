@@ -24,6 +24,27 @@ pub struct ClusterStatus {
     /// The group that keeps the cluster map.
     pub map: GroupStatus,
     pub shards: Vec<ShardStatus>,
+    /// In order of preference. Empty unless the cluster is stretched over regions.
+    #[serde(default)]
+    pub regions: Vec<RegionStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionStatus {
+    pub name: String,
+    /// Whether the cluster would keep every commit, and go on serving by itself, if the region failed now.
+    pub can_be_lost: bool,
+    /// How many Raft groups would then be left without a majority.
+    pub groups_at_risk: usize,
+    /// Whether a coordinator is running elsewhere.
+    pub has_coordinator_elsewhere: bool,
+    /// How many of its nodes are running, and how many it has.
+    pub nodes_up: usize,
+    pub nodes: usize,
+    /// How many shards are led from it.
+    pub leaders: usize,
+    /// Whether it has the oracle that issues timestamps.
+    pub primary: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +123,12 @@ pub struct GroupStatus {
     pub waiting: Option<String>,
     /// The replicas that have lost their votes by staying silent, and have yet to regain them.
     pub demoted: Vec<String>,
+}
+
+impl NodeStatus {
+    pub fn region(&self) -> Option<&str> {
+        crate::region_of(self.zone.as_deref())
+    }
 }
 
 impl fmt::Display for NodeState {

@@ -11,7 +11,8 @@ use placement::{
     ClusterStatus, MAX_COPIES, MAX_SHARDS, NodeState, REPLICAS, Role, Survey, Unavailable,
 };
 
-use super::Admin;
+use super::regions::{check_layout, check_names};
+use super::{Admin, RegionsError};
 use crate::bootstrap_record::Obstacle;
 use crate::founding::{self, AskStance, Found};
 
@@ -55,6 +56,8 @@ pub enum InitError {
     AlreadyFounded,
     #[error("another init has already laid the cluster out, in {0} shards")]
     LaidOutOtherwise(usize),
+    #[error(transparent)]
+    Regions(#[from] RegionsError),
     #[error("gave up waiting: {0}; it is safe to run init again")]
     GaveUp(String),
 }
@@ -80,6 +83,17 @@ impl From<Unavailable> for Hitch {
 impl Admin {
     /// Founds the cluster, and returns once every Raft group has a leader.
     pub async fn init(&self, options: InitOptions) -> Result<ClusterStatus, InitError> {
+        self.init_in(&[], options).await
+    }
+
+    /// The same, for a cluster that is stretched over `regions`, if there are any. It returns once the
+    /// leaders are in the first.
+    pub async fn init_in(
+        &self,
+        regions: &[String],
+        options: InitOptions,
+    ) -> Result<ClusterStatus, InitError> {
+        check_names(regions)?;
         let InitOptions { shards, copies, .. } = options;
         if ![REPLICAS, MAX_COPIES].contains(&copies) {
             return Err(InitError::BadCopyCount);
@@ -92,7 +106,9 @@ impl Admin {
             return Err(InitError::BadShardCount);
         }
         let deadline = self.host.now() + options.timeout;
-        let (oracles, present) = self.persist(deadline, || self.muster(at_least)).await?;
+        let (oracles, present) = self
+            .persist(deadline, || self.muster(at_least, regions, copies))
+            .await?;
         let data_nodes = options.data_nodes.unwrap_or(present);
         let request = LayOut {
             data_nodes,
@@ -108,13 +124,24 @@ impl Admin {
         let status = self.persist(deadline, || self.check_serving()).await?;
         match status.shards.iter().map(|it| it.group.replicas.len()).min() {
             Some(found) if found != copies => Err(InitError::CopiedOtherwise(found)),
-            _ => Ok(status),
+            _ if regions.is_empty() => Ok(status),
+            _ => {
+                self.prefer_regions(regions).await?;
+                Ok(self
+                    .await_leaders_in_region(regions, options.timeout)
+                    .await?)
+            }
         }
     }
 
     /// Checks that there is a cluster to found, changing nothing. Returns its oracles, and how
     /// many data nodes are asking to join.
-    async fn muster(&self, at_least: usize) -> Result<(Vec<Address>, usize), Hitch> {
+    async fn muster(
+        &self,
+        at_least: usize,
+        regions: &[String],
+        copies: usize,
+    ) -> Result<(Vec<Address>, usize), Hitch> {
         let survey = self.survey().await?;
         let stances = founding::ask(&self.links, survey.oracles.iter(), AskStance::ToKnow).await;
         let stances = stances.unwrap_or_default();
@@ -131,6 +158,15 @@ impl Admin {
         if present < at_least && map.is_none_or(|map| map.shards().is_empty()) {
             let reason = format!("{present} of {at_least} data nodes are asking to join");
             return Err(Hitch::NotYet(reason));
+        }
+        if !regions.is_empty() {
+            let oracles = stances.iter().map(|it| &it.profile);
+            let data = survey.reports.keys().filter(|it| it.role == Role::Data);
+            let nodes = Vec::from_iter(oracles.chain(data).cloned());
+            check_layout(regions, &nodes, copies).map_err(|error| match error {
+                RegionsError::TooFewDataNodes { .. } => Hitch::not_yet(error),
+                error => Hitch::Fatal(error.into()),
+            })?;
         }
         Ok((survey.oracles, present))
     }

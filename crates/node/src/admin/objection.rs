@@ -99,6 +99,20 @@ pub enum Objection {
         left: usize,
         place: &'static str,
     },
+    #[error(
+        "without {name}, one region would hold a majority of some shards\n\
+         hint: first start a data node in region {region}, or give that up: ledgerline regions give-up {region}"
+    )]
+    NeededByRegion { name: String, region: String },
+    #[error(
+        "the spare oracle {spare} is next in line to replace {name}, and would give its region a majority\n\
+         hint: start a spare in region {region}, or give that up: ledgerline regions give-up {region}"
+    )]
+    SpareElsewhere {
+        name: String,
+        spare: String,
+        region: String,
+    },
     #[error("shard {shard} cannot leave {name} while it has no leader\nhint: {why}")]
     Leaderless {
         name: String,
@@ -175,6 +189,13 @@ pub(super) fn check_drain(
             join,
         });
     }
+    if !map
+        .regions()
+        .have_room(copies, others.iter().map(|it| it.region()))
+    {
+        let region = node.region().unwrap_or_default().to_owned();
+        return Err(Objection::NeededByRegion { name, region });
+    }
     for shard in survey.status().shards {
         if let Some(why) = shard.group.waiting
             && shard.group.replicas.contains(&name)
@@ -206,6 +227,7 @@ fn check_spread(node: &NodeInfo, others: &[&NodeInfo], copies: usize) -> Result<
             place,
         })
     };
+    check(["region", "regions"], NodeInfo::region)?;
     check(["machine", "machines"], |node| Some(node.machine()))?;
     check(["zone", "zones"], |node| node.zone.as_deref())
 }
@@ -237,6 +259,20 @@ pub(super) fn check_replacement(
     {
         let down = down.name.clone();
         return Err(Objection::SpareDown { name, down });
+    }
+    if let Some(spare) = oracle_membership
+        .spare()
+        .filter(|it| !map.may_seat(it, node.id))
+    {
+        let (spare, region) = (
+            spare.name.clone(),
+            node.region().unwrap_or_default().to_owned(),
+        );
+        return Err(Objection::SpareElsewhere {
+            name,
+            spare,
+            region,
+        });
     }
     // A dead newcomer has no vote that the next would wait for, so it holds up no other's replacement.
     let is_newcomer = |node: &NodeInfo| oracle_membership.newcomers().any(|it| it == node);

@@ -39,6 +39,10 @@ pub enum SplitError {
          hint: make room, or name nodes that have some with --onto"
     )]
     NoRoom(String),
+    #[error(
+        "region {0} would hold a majority of the new shard\nhint: name nodes of other regions with --onto"
+    )]
+    CrowdedRegion(String),
     #[error("the cluster map has no leader\nhint: `ledgerline status` says what it waits for")]
     NoLeader,
     #[error(
@@ -59,6 +63,10 @@ impl Admin {
         }
         let map = (survey.map.as_ref()).ok_or(SplitError::NoSuchShard(order.shard))?;
         let request = resolve(order, map)?;
+        let nodes = Vec::from_iter(request.replicas.iter().map(|it| map.node(*it)));
+        if let Some(region) = map.regions().crowded_by(&nodes) {
+            return Err(SplitError::CrowdedRegion(region.to_owned()));
+        }
         check_room(&request, map, &survey)?;
         check_none_is_away(map, &survey)?;
         let answer = self.ask_leader(&survey.oracles, &request, Duration::ZERO);

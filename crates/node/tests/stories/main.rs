@@ -22,6 +22,7 @@ mod leaving;
 mod lost_definitions;
 mod oracles;
 mod reckoning;
+mod regions;
 mod reinstatements;
 mod rot;
 mod scale;

@@ -15,6 +15,7 @@ pub enum Method {
     Vouch = 6,
     Stand = 7,
     Divide = 8,
+    SetRegions = 200,
 
     // Between the replicas of a group.
     Raft = 9,
@@ -189,6 +190,7 @@ impl Method {
                 | Self::Vouch
                 | Self::Stand
                 | Self::Divide
+                | Self::SetRegions
                 | Self::Recover
                 | Self::LeapCatalog
                 | Self::Reincarnate
@@ -240,6 +242,7 @@ impl Method {
                 | Self::Vouch
                 | Self::Stand
                 | Self::Divide
+                | Self::SetRegions
                 | Self::Recover
                 | Self::LeapCatalog
                 | Self::Map

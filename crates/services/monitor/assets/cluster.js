@@ -22,7 +22,8 @@ import { byId, counted, element, empty, number, show, size, small } from "./page
  * @property {number} bytes
  * @property {number} requests_per_second
  */
-/** @typedef {{nodes: Member[], shards: Shard[], oracle: Group}} Status */
+/** @typedef {{name: string, can_be_lost: boolean}} Region */
+/** @typedef {{nodes: Member[], shards: Shard[], oracle: Group, regions: Region[]}} Status */
 /** @typedef {{status: Status | null, health: string | null, remarks: string[], events: [[number, number], {kind: string, text: string}][]}} Cluster */
 
 /** With more nodes or shards than this, they are not named one by one. */
@@ -47,11 +48,13 @@ export function showCluster({ status, health, remarks, events }) {
     for (const id of ["nodes", "shards"]) show(id, empty("Not known until an oracle answers."));
     return showVerdict(...VERDICTS.unavailable, "No oracle answers. Check that they are running, and that this coordinator reaches them.");
   }
-  const { nodes, shards, oracle } = status;
+  const { nodes, shards, oracle, regions } = status;
   const facts = [
     `${number(nodes.filter((it) => it.state === "up").length)} of ${number(nodes.length)} nodes are up, and`,
     `${number(shards.filter(serves).length)} of ${number(shards.length)} shards are serving.`,
     oracle.leader ? `${oracle.leader} issues timestamps, in term ${oracle.term}.` : "No oracle issues timestamps.",
+    // The remarks name each region that could not.
+    ...(regions.length && regions.every((it) => it.can_be_lost) ? [`Any one region could be lost now: ${regions.map((it) => it.name).join(", ")}.`] : []),
   ];
   const down = nodes.filter((it) => it.state === "down").map((it) => it.name);
   const lost = down.length ? [`${abridged(down).join(", ")} ${down.length === 1 ? "is" : "are"} down: stopped, frozen or out of reach`] : [];

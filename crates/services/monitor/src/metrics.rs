@@ -288,6 +288,13 @@ fn of_cluster(cluster: &ClusterStatus, page: &mut Page) -> fmt::Result {
         )
     });
     page.gauges("ledgerline_cluster_nodes", "Nodes of the cluster", counts)?;
+    let regions =
+        (cluster.regions.iter()).map(|it| ([("region", it.name.clone())], it.can_be_lost.into()));
+    page.gauges(
+        "ledgerline_cluster_region_can_be_lost",
+        "Whether the cluster would serve on, with every commit, if the region failed now",
+        regions,
+    )?;
     let shards = || cluster.shards.iter();
     page.gauge(
         "ledgerline_cluster_shards",

@@ -80,6 +80,8 @@ struct Wires {
     conditions: RefCell<Conditions>,
     /// The numbers of a sender and a receiver between which nothing passes.
     cuts: RefCell<HashSet<(usize, usize)>>,
+    /// What the distance from a sender to a receiver adds to the latency, by their numbers.
+    distances: RefCell<HashMap<(usize, usize), Duration>>,
     ports: RefCell<HashMap<Address, Port>>,
     interceptor: RefCell<Option<Interceptor>>,
     held: RefCell<Vec<Packet>>,
@@ -95,6 +97,7 @@ impl Network {
             world: world.clone(),
             conditions: RefCell::default(),
             cuts: RefCell::default(),
+            distances: RefCell::default(),
             ports: RefCell::default(),
             interceptor: RefCell::default(),
             held: RefCell::default(),
@@ -120,6 +123,13 @@ impl Network {
             false => self.0.world.afflict(Ailment::BadNetwork, &[]),
         }
         self.0.conditions.replace(conditions);
+    }
+
+    /// Adds to the round trip between two machines, as between two regions. That is no fault, and excuses no error.
+    pub fn set_distance(&self, one: &Machine, other: &Machine, round_trip: Duration) {
+        let (one, other) = (one.hardware.number, other.hardware.number);
+        let routes = [(one, other), (other, one)].map(|it| (it, round_trip / 2));
+        self.0.distances.borrow_mut().extend(routes);
     }
 
     /// Stops what `from` sends from reaching `to`. The other direction is untouched.
@@ -251,7 +261,14 @@ impl Network {
     }
 
     fn send_in_order(&self, packet: Packet) {
-        let delay = self.latency() + packet.route().0.send_delay.get();
+        let (from, to) = packet.route();
+        let distance = self
+            .0
+            .distances
+            .borrow()
+            .get(&(from.number, to.number))
+            .copied();
+        let delay = self.latency() + from.send_delay.get() + distance.unwrap_or_default();
         let due = packet.queue_for(self.0.world.now() + delay);
         let network = self.clone();
         self.0.world.at(due, move || network.arrive(packet));

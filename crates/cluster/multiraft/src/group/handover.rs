@@ -1,4 +1,4 @@
-//! Giving up the lead on purpose: to the preferred member, or because this node is stopping, is
+//! Giving up the lead on purpose: to the preferred member or a preferred region, or because this node is stopping, is
 //! sick, or is being removed from the group.
 //!
 //! The leader waits until a successor has been fit for a while and is keeping up. Then its state
@@ -207,9 +207,19 @@ impl Group {
             return None;
         }
         let preferred = self.configuration.goal.members.first()?.node;
+        let is_better_placed = |peer| {
+            let site = |node| self.context.commons.site(node);
+            self.configuration
+                .prefers_region_of(peer, self.context.node, site)
+                && !base::planted!("hand-over-only-to-the-first")
+        };
         let is_eligible = |peer| match self.contents.applied() {
             None => true,
-            Some(_) => leader_state.is_serving && peer == preferred && is_well(peer),
+            Some(_) => {
+                leader_state.is_serving
+                    && is_well(peer)
+                    && (peer == preferred || is_better_placed(peer))
+            }
         };
         staying.find(|&peer| is_eligible(peer) && is_ready(peer, STEADY_TICKS))
     }

@@ -3,7 +3,9 @@
 //! Each node judges only itself. It times a round trip to whichever neighbour answers soonest, and
 //! a sync of its log, and each answer brings that neighbour's own figures to compare with. A node
 //! with a slow network or processor finds every neighbour far away, while its neighbours each find
-//! some other near. So a slow observer blames itself, and nobody gathers opinions.
+//! some other near. So a slow observer blames itself, and nobody gathers opinions. A round trip to another
+//! region says nothing of either end, so a node with no nearer neighbour is judged by its disk, and by how
+//! late it wakes.
 //!
 //! A sick node hands over its leads and declines new ones, but votes and follows as before. It leads
 //! if no other can. A wrong verdict therefore costs a handover, and never a promise.
@@ -154,13 +156,13 @@ impl Health {
         neighbours
     }
 
-    /// The time from `due` to the first answer, if one comes.
+    /// The time from `due` to the first answer, if one comes. A distant neighbour's round trip is left out.
     async fn time_round_trip(
         self: &Rc<Self>,
         asked: Vec<Member>,
         due: Instant,
     ) -> Option<Duration> {
-        let is_wanted = Rc::new(());
+        let (is_wanted, asked_at) = (Rc::new(()), self.host.now());
         for Member { node, address } in asked {
             let answer = self.links.to(&address).direct().call(&Pulse, TIMEOUT);
             let (this, sample) = (self.clone(), Rc::downgrade(&is_wanted));
@@ -175,7 +177,11 @@ impl Health {
         }
         let answer = self.answered.wait_until(|| self.nearest.get().is_some());
         self.host.timeout(TIMEOUT, answer).await.ok()?;
-        Some(self.host.now() - due)
+        let is_distant = self.commons.is_distant(self.nearest.get()?);
+        match is_distant && !base::planted!("blame-a-node-for-its-distance") {
+            true => Some(asked_at - due),
+            false => Some(self.host.now() - due),
+        }
     }
 
     /// Under load this shares the sync that the groups' own writes wait for.

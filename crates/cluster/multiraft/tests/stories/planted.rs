@@ -141,6 +141,8 @@ fn each_planted_bug_fails_the_story_that_is_about_it() {
         ![
             "answer-another-cores-call",
             "await-the-demoted",
+            "blame-a-node-for-its-distance",
+            "hand-over-only-to-the-first",
             "catch-up-until-the-disk-is-full",
             "commit-below-a-later-version",
             "compute-on-the-serving-thread",
@@ -163,6 +165,8 @@ fn each_planted_bug_fails_the_story_that_is_about_it() {
         ]
         .contains(bug)
     });
+    // A unit test of the configuration catches this.
+    bugs.retain(|bug| *bug != "swap-across-regions");
     let mut listed = CATCHERS.map(|(bug, _)| bug);
     listed.sort_unstable();
     assert_eq!(bugs, listed);

@@ -44,7 +44,7 @@ pub(super) fn halve_the_busy(draft: &mut Draft, usage: &[Usage], requests_per_se
         let piece = draft.pieces[place];
         let leader = &draft.nodes[piece.seats[0]];
         let led = (leader.held.iter()).filter(|&&it| draft.pieces[it].seats[0] == piece.seats[0]);
-        let is_wide = piece.width() * (draft.active * leader.threads) as f64 > 1.0 + TOLERANCE;
+        let is_wide = piece.width() * (draft.leading * leader.threads) as f64 > 1.0 + TOLERANCE;
         if led.count() < leader.threads && is_wide {
             halve_if_free(draft, place);
         }

@@ -6,7 +6,7 @@ use super::level::TOLERANCE;
 use super::{Load, Usage};
 use crate::layout::{Crowding, crowding};
 use crate::map::Change;
-use crate::{ClusterMap, MAX_COPIES, NodeInfo, Role, ShardInfo, Standing};
+use crate::{ClusterMap, MAX_COPIES, NodeInfo, Regions, Role, ShardInfo, Standing};
 
 /// The most moves and splits that one node takes part in at a time. A doubling needs three.
 pub(super) const MAX_STEPS_PER_NODE: usize = 6;
@@ -54,6 +54,8 @@ impl Weight {
 pub(super) struct Node<'a> {
     pub info: &'a NodeInfo,
     pub is_up: bool,
+    /// How many regions are preferred to its own.
+    pub region_rank: usize,
     pub threads: usize,
     pub level: Weight,
     pub headroom: Option<crate::Headroom>,
@@ -124,6 +126,11 @@ pub(super) struct Draft<'a> {
     pub pieces: Vec<Piece<'a>>,
     /// How many nodes there are to share among.
     pub active: usize,
+    /// How many of those share the work, by leading. They are the ones in the first region that has any.
+    pub leading: usize,
+    /// The [rank](Node::region_rank) of that region.
+    leading_rank: usize,
+    pub regions: Regions<'a>,
     /// How many seats each piece has.
     pub copies: usize,
     /// How many cores they have, beyond the first of each.
@@ -136,6 +143,7 @@ impl<'a> Draft<'a> {
     pub fn new(map: &'a ClusterMap, load: &Load) -> Self {
         let nodes = map.nodes_of(Role::Data).map(|info| Node {
             info,
+            region_rank: map.regions().rank(info),
             is_up: load.up.contains(&info.id),
             threads: load.threads.get(&info.id).map_or(1, |&it| it.into()),
             level: Weight::default(),
@@ -146,7 +154,15 @@ impl<'a> Draft<'a> {
         });
         let nodes: Vec<_> = nodes.collect();
         let active = nodes.iter().filter(|node| node.is_active());
+        let leading_rank = active.clone().map(|it| it.region_rank).min().unwrap_or(0);
         let mut draft = Self {
+            leading: active
+                .clone()
+                .filter(|it| it.region_rank == leading_rank)
+                .count()
+                .max(1),
+            leading_rank,
+            regions: map.regions(),
             further_threads: active.clone().map(|it| it.threads.saturating_sub(1)).sum(),
             active: active.count().max(1),
             copies: map.copies(),
@@ -155,7 +171,7 @@ impl<'a> Draft<'a> {
             usual_work: 0.0,
         };
         let usage = load.usage.as_deref().unwrap_or_default();
-        let weigh = scale(usage, draft.active, draft.copies);
+        let weigh = scale(usage, draft.leading, draft.active, draft.copies);
         let weights = Vec::from_iter(map.shards().iter().enumerate().map(|(place, shard)| {
             weigh(usage.get(place).copied().unwrap_or_default(), shard.slots)
         }));
@@ -208,6 +224,18 @@ impl<'a> Draft<'a> {
         (0..self.nodes.len()).filter(|&node| self.nodes[node].is_available())
     }
 
+    /// Those of the available nodes among which a measure is evened out.
+    pub fn sharing(&self, measure: Measure) -> impl Iterator<Item = usize> {
+        let may_lead = |node: usize| self.nodes[node].region_rank == self.leading_rank;
+        (self.available()).filter(move |&node| measure == Measure::Data || may_lead(node))
+    }
+
+    /// `seats` with the nodes of the preferred regions first, and otherwise as they were.
+    pub fn by_region(&self, mut seats: Seats) -> Seats {
+        seats.sort_by_key(|&node| self.nodes[node].region_rank);
+        seats
+    }
+
     pub fn level(&self, node: usize, measure: Measure) -> f64 {
         self.nodes[node].level.of(measure)
     }
@@ -233,6 +261,7 @@ impl<'a> Draft<'a> {
 
     /// Gives a piece another replica set.
     pub fn seat(&mut self, piece: usize, seats: Seats) {
+        let seats = self.by_region(seats);
         self.alter(piece, |piece| {
             piece.seats = seats;
             if piece.fate != Fate::Inherits {
@@ -256,7 +285,7 @@ impl<'a> Draft<'a> {
                 first: Slot(first + kept + 1),
                 last: Slot(last),
             },
-            seats,
+            seats: self.by_region(seats),
             weight: whole.weight.times(part),
             bytes: whole.bytes * part,
             fate: Fate::Inherits,
@@ -321,9 +350,15 @@ fn usual_density(shards: &[ShardInfo], weights: &[Weight], measure: Measure) -> 
     (all.get(all.len().saturating_sub(1) / 2).copied()).unwrap_or_default()
 }
 
-/// Weighs one of the shards that have these usages, against a fair share among `nodes`.
-fn scale(all: &[Usage], nodes: usize, copies: usize) -> impl Fn(Usage, SlotRange) -> Weight {
-    let nodes = nodes as f64;
+/// Weighs one of the shards that have these usages, against a fair share: of the work among `leaders`, and
+/// of the data among `nodes`.
+fn scale(
+    all: &[Usage],
+    leaders: usize,
+    nodes: usize,
+    copies: usize,
+) -> impl Fn(Usage, SlotRange) -> Weight + use<> {
+    let (leaders, nodes) = (leaders as f64, nodes as f64);
     let requests: f64 = all.iter().map(|it| it.requests_per_second).sum();
     let bytes: f64 = all.iter().map(|it| it.bytes).sum();
 
@@ -333,7 +368,7 @@ fn scale(all: &[Usage], nodes: usize, copies: usize) -> impl Fn(Usage, SlotRange
             (own + missing * width(slots)) / (total + missing)
         };
         Weight([
-            nodes
+            leaders
                 * share(
                     usage.requests_per_second,
                     requests,

@@ -75,7 +75,7 @@ pub(super) fn level(draft: &mut Draft) {
 }
 
 fn even_out(draft: &mut Draft, measure: Measure, last_resort: Way) {
-    let mut unfinished: Vec<_> = draft.available().collect();
+    let mut unfinished: Vec<_> = draft.sharing(measure).collect();
     loop {
         let distance = |place: &usize| (draft.level(unfinished[*place], measure) - 1.0).abs();
         let worst = (0..unfinished.len()).max_by(|a, b| distance(a).total_cmp(&distance(b)));
@@ -100,10 +100,13 @@ struct Search<'a, 'map> {
 impl Search<'_, '_> {
     fn best_for(&self, node: usize) -> Option<Step> {
         let has_too_much = self.level(node) > 1.0;
-        let pairs = self.draft.available().map(|other| match has_too_much {
-            true => (node, other),
-            false => (other, node),
-        });
+        let pairs = self
+            .draft
+            .sharing(self.measure)
+            .map(|other| match has_too_much {
+                true => (node, other),
+                false => (other, node),
+            });
         let pairs = pairs.filter(|&(from, to)| {
             self.level(from) - self.level(to) > TOLERANCE && !self.is_guessed(from)
         });
@@ -233,12 +236,10 @@ impl Search<'_, '_> {
     }
 
     fn is_lopsided(&self, piece: &Piece) -> bool {
-        let bearers = self.measure.bearers(&piece.seats).len() as f64;
-        let mean = self.draft.active as f64 / bearers;
         // Hot rows raise the mean, and so would hide each other.
         let usual = match self.measure {
-            Measure::Work => mean.min(self.draft.usual_work),
-            Measure::Data => mean,
+            Measure::Work => (self.draft.leading as f64).min(self.draft.usual_work),
+            Measure::Data => self.draft.active as f64 / piece.seats.len() as f64,
         };
         piece.weight.of(self.measure) > piece.width() * usual * LOPSIDED
     }

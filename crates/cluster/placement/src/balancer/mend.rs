@@ -1,8 +1,9 @@
-//! Moves copies off the nodes that are lost or draining, and away from each other.
+//! Moves copies off the nodes that are lost or draining, and away from each other. It also puts each replica
+//! set in the order of the regions.
 
 use std::cmp::Reverse;
 
-use super::draft::{Draft, Fate, Measure, Seats};
+use super::draft::{Draft, Fate, Measure, Piece, Seats};
 use super::space::{Margin, divert};
 use crate::Standing;
 use crate::layout::{Crowding, least_crowding};
@@ -24,7 +25,8 @@ pub(super) fn mend(draft: &mut Draft) -> bool {
     for piece in pieces {
         let seats = vacate(draft, piece)
             .or_else(|| divert(draft, piece))
-            .or_else(|| spread(draft, piece, attainable));
+            .or_else(|| spread(draft, piece, attainable))
+            .or_else(|| reorder(draft, piece));
         let Some(seats) = seats else {
             continue;
         };
@@ -92,6 +94,17 @@ fn spread(draft: &Draft, piece: usize, attainable: Crowding) -> Option<Seats> {
     (draft.crowding(&best) < crowding).then_some(best)
 }
 
+/// The piece's replica set in the order of the regions, if it is not in that order.
+fn reorder(draft: &Draft, piece: usize) -> Option<Seats> {
+    let Piece {
+        seats: before,
+        fate,
+        ..
+    } = draft.pieces[piece];
+    let seats = draft.by_region(before);
+    (seats != before && fate == Fate::Stays).then(|| choose_leader(draft, before, seats))
+}
+
 /// Gives one seat to another node that has room: one apart from the rest, with time, little data and old neighbours.
 pub(super) fn refill(
     draft: &Draft,
@@ -115,7 +128,14 @@ pub(super) fn refill(
         draft.level(node, Measure::Data) + STRANGER * draft.strangers(node, &with(node)) as f64
     };
     let is_fit = |&node: &usize| {
-        !seats.contains(&node) && draft.can_hold(node, &draft.pieces[piece], margin)
+        let info = |node: usize| draft.nodes[node].info;
+        !seats.contains(&node)
+            && draft.can_hold(node, &draft.pieces[piece], margin)
+            && draft.regions.allow_swap(
+                seats.iter().map(|it| info(*it)),
+                info(seats[seat]),
+                info(node),
+            )
     };
     let candidates = || draft.available().filter(is_fit);
     let best = candidates().map(|node| rank(&node)).min()?;
@@ -125,12 +145,13 @@ pub(super) fn refill(
     Some(with(node))
 }
 
-/// If the leader has left, puts first the running member with the least work.
+/// If the leader has left, puts first the running member with the least work, in the best region.
 pub(super) fn choose_leader(draft: &Draft, before: Seats, mut seats: Seats) -> Seats {
     if seats[0] != before[0] {
         let work = |seat: &usize| draft.level(seats[*seat], Measure::Work);
         let fit = (0..draft.copies).filter(|&seat| draft.nodes[seats[seat]].is_available());
-        let idlest = fit.min_by(|a, b| work(a).total_cmp(&work(b)));
+        let rank = |seat: &usize| draft.nodes[seats[*seat]].region_rank;
+        let idlest = fit.min_by(|a, b| rank(a).cmp(&rank(b)).then(work(a).total_cmp(&work(b))));
         seats.swap(0, idlest.unwrap_or(0));
     }
     seats

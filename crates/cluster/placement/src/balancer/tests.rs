@@ -1,5 +1,6 @@
 //! The balancer at work on imagined clusters.
 
+mod regions;
 mod sizes;
 mod world;
 

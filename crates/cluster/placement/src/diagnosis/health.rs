@@ -44,6 +44,7 @@ impl ClusterStatus {
             .iter()
             .any(|it| !it.is_well() && !it.is_emptied())
             || self.nodes.iter().any(|it| self.awaits_promotion(it))
+            || self.depends_on_a_region()
         {
             Health::Degraded
         } else {
@@ -79,6 +80,7 @@ impl ClusterStatus {
             .map(|it| format!("{} has no vote yet", it.name));
         [
             (refusal(self.room).into_iter())
+                .chain(self.remarks_on_regions())
                 .chain(nodes().flat_map(NodeStatus::troubles))
                 .chain(demoted)
                 .collect(),

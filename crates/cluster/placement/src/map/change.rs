@@ -81,6 +81,11 @@ pub(crate) enum Change {
     Merge(LostMaps),
     /// Admits a data node under an id that follows from its profile. It needs cluster version 7.
     AdmitByHash(Profile),
+    /// Lists the regions anew, if they are still listed as `from`. It needs cluster version 8.
+    SetRegions {
+        from: Vec<String>,
+        to: Vec<String>,
+    },
 }
 
 impl ClusterMap {
@@ -120,6 +125,7 @@ impl ClusterMap {
                 evicted.map(|()| self.count_recovery())
             }
             Change::Overtake(count) => self.overtake(count.into()),
+            Change::SetRegions { from, to } => self.set_regions(&from, to),
             Change::SkipTo(version) => self.skip_to(version),
         };
         if made.is_some() {
@@ -144,14 +150,25 @@ impl ClusterMap {
     }
 
     fn upgrade(&mut self, version: ClusterVersion) -> Option<()> {
-        let predates_locales = self.predates_locales();
         // Every release must apply the log alike, whichever version is its oldest.
-        (self.is_established() && Some(version) > self.recorded_version()).then(|| {
-            self.establishment = Establishment::Upgraded {
+        (self.is_established() && Some(version) > self.recorded_version())
+            .then(|| self.record(version, self.regions().names().to_vec()))
+    }
+
+    /// Records the cluster version and the regions, in the form that every release of that version reads.
+    pub(super) fn record(&mut self, version: ClusterVersion, regions: Vec<String>) {
+        let predates_locales = self.predates_locales();
+        self.establishment = match regions.is_empty() {
+            true => Establishment::Upgraded {
                 version,
                 predates_locales,
-            }
-        })
+            },
+            false => Establishment::Stretched {
+                version,
+                predates_locales,
+                regions,
+            },
+        };
     }
 
     fn admit(&mut self, applicant: Profile) -> Option<()> {

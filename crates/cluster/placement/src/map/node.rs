@@ -32,8 +32,19 @@ pub struct Profile {
     pub address: Address,
     /// Where clients reach it, if it is a coordinator.
     pub sql_address: Option<Address>,
-    /// Nodes of one zone may fail together.
+    /// Nodes of one zone may fail together. So may those of one region, if it is written `REGION/ZONE`.
     pub zone: Option<String>,
+}
+
+/// The region in a zone's name: what precedes its first slash, if it has one.
+pub fn region_of(zone: Option<&str>) -> Option<&str> {
+    Some(zone?.split_once('/')?.0)
+}
+
+impl Profile {
+    pub fn region(&self) -> Option<&str> {
+        region_of(self.zone.as_deref())
+    }
 }
 
 /// What the cluster means to do with a node. Whether it is running is another matter.
@@ -101,6 +112,10 @@ impl NodeInfo {
             sql_address: self.sql_address.clone(),
             zone: self.zone.clone(),
         }
+    }
+
+    pub fn region(&self) -> Option<&str> {
+        region_of(self.zone.as_deref())
     }
 
     /// The host in its address. Several nodes often share one.

@@ -60,6 +60,11 @@ impl OracleMembership {
         self.oracles.iter().filter(|it| self.is_holder(it.id))
     }
 
+    /// Every oracle that the cluster has had, with the spares.
+    pub fn oracles(&self) -> &[NodeInfo] {
+        &self.oracles
+    }
+
     pub fn is_holder(&self, node: NodeId) -> bool {
         self.seating.is_holder(node)
     }
@@ -217,7 +222,10 @@ impl ClusterMap {
         match (from, to) {
             _ if self.node(id).standing != from || !self.is_established() => return None,
             (Standing::Active, Standing::Draining) if oracle_membership.may_unseat(id) => {
-                self.reseat(id, oracle_membership.spare()?.id);
+                let spare = oracle_membership
+                    .spare()
+                    .filter(|it| self.may_seat(it, id))?;
+                self.reseat(id, spare.id);
             }
             (Standing::Draining, Standing::Active) => {
                 self.reseat(*self.seating.newcomers.last()?, id)
@@ -237,14 +245,36 @@ impl ClusterMap {
     pub(super) fn replace_evicted_oracle(&mut self, id: NodeId, spare: NodeId) -> Option<()> {
         self.oracle_membership()
             .spares()
-            .find(|it| it.id == spare)?;
+            .find(|it| it.id == spare && self.may_seat(it, id))?;
         (self.node(id).standing == Standing::Evicted && self.is_seated(id)).then(|| {
             self.reseat(id, spare);
             self.revise_oracle_membership();
         })
     }
 
-    fn is_seated(&self, id: NodeId) -> bool {
+    /// Whether the regions allow `spare` to take the seat of the oracle `leaver`.
+    pub fn may_seat(&self, spare: &NodeInfo, leaver: NodeId) -> bool {
+        let seated = self.seating.seats.iter().map(|it| self.node(*it));
+        self.regions().allow_swap(seated, self.node(leaver), spare)
+    }
+
+    /// Aims both groups at a new order of the same oracles, if the regions call for one.
+    pub(super) fn reorder_seats(&mut self) {
+        let seats = self.seats_by_region();
+        if seats != self.seating.seats {
+            self.seating.seats = seats;
+            self.seating.replica_set += 1;
+            self.revise_oracle_membership();
+        }
+    }
+
+    fn seats_by_region(&self) -> Vec<NodeId> {
+        let mut seats = self.seating.seats.clone();
+        seats.sort_by_key(|it| self.regions().rank(self.node(*it)));
+        seats
+    }
+
+    pub(crate) fn is_seated(&self, id: NodeId) -> bool {
         self.seating.seats.contains(&id)
     }
 
@@ -267,6 +297,7 @@ impl ClusterMap {
         seating.newcomers.retain(|node| *node != old);
         seating.newcomers.push(new);
         seating.replica_set += 1;
+        self.seating.seats = self.seats_by_region();
         self.set_standing(old, Standing::Draining);
         self.set_standing(new, Standing::Active);
     }

@@ -14,7 +14,7 @@ use super::forward::Arrival;
 use crate::admission::Verdict;
 use crate::layout::{default_shards, lay_out};
 use crate::map::Change;
-use crate::messages::{AskReport, Divide, Join, LayOut, Setback, Stand, TIMEOUT};
+use crate::messages::{AskReport, Divide, Join, LayOut, SetRegions, Setback, Stand, TIMEOUT};
 use crate::{ClusterMap, MAX_SHARDS, NodeInfo, REPLICAS, Refusal, Role, Standing};
 
 pub(super) struct Leader<'a> {
@@ -122,6 +122,16 @@ impl Leader<'_> {
         let map = self.map_replica.map()?;
         let child = map.groups().find(|it| it.slots == slots && it.id != parent);
         Ok(child.map(|child| child.id))
+    }
+
+    pub async fn set_regions(
+        &self,
+        SetRegions { from, to }: SetRegions,
+    ) -> Result<Vec<String>, Setback> {
+        if self.map_replica.map()?.cluster_version() >= base::ClusterVersion::V8 {
+            self.propose(&Change::SetRegions { from, to }).await?;
+        }
+        Ok(self.map_replica.map()?.regions().names().to_vec())
     }
 
     /// Each with its threads. In order of name, so that the layout does not depend on who joined first.

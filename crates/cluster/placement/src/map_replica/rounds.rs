@@ -74,7 +74,9 @@ impl State {
                 continue;
             };
             for spare in oracle_membership.spares() {
+                let may_seat = self.edition().map().may_seat(spare, evicted);
                 if let Ok(leader) = self.leader()
+                    && may_seat
                     && (leader.is_running(spare).await || base::planted!("seat-a-spare-unasked"))
                 {
                     let spare = spare.id;

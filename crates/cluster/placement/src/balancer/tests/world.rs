@@ -49,7 +49,14 @@ pub struct World {
 impl World {
     /// Each node is given as its zone and its machine.
     pub fn on(places: &[(u32, u32)], shards: usize) -> Self {
-        let mut world = Self {
+        let mut world = Self::empty();
+        places.iter().for_each(|&place| world.join_at(place));
+        world.found(shards, crate::REPLICAS);
+        world
+    }
+
+    fn empty() -> Self {
+        Self {
             map: ClusterMap::founded(ClusterId(1), &[]),
             settings: Settings::default(),
             down: BTreeSet::new(),
@@ -60,12 +67,13 @@ impl World {
             bytes: BYTES,
             disks: BTreeMap::new(),
             dice: 1,
-        };
-        places.iter().for_each(|&place| world.join_at(place));
-        let nodes: Vec<_> = world.map.nodes().iter().collect();
-        world.make(Change::LayOut(lay_out(&nodes, shards, crate::REPLICAS)));
-        world.make(Change::Establish);
-        world
+        }
+    }
+
+    fn found(&mut self, shards: usize, copies: usize) {
+        let nodes: Vec<_> = self.map.nodes().iter().collect();
+        self.make(Change::LayOut(lay_out(&nodes, shards, copies)));
+        self.make(Change::Establish);
     }
 
     /// One shard and one machine to a node.
@@ -75,14 +83,40 @@ impl World {
     }
 
     pub fn join_at(&mut self, (zone, machine): (u32, u32)) {
+        self.admit(format!("z{zone}m{machine}"), zone.to_string());
+    }
+
+    fn admit(&mut self, machine: String, zone: String) {
         let number = self.map.nodes().len();
         self.make(Change::Admit(Profile {
             name: number.to_string(),
             role: Role::Data,
-            address: format!("z{zone}m{machine}:{number}").as_str().into(),
+            address: format!("{machine}:{number}").as_str().into(),
             sql_address: None,
-            zone: Some(zone.to_string()),
+            zone: Some(zone),
         }));
+    }
+
+    /// A cluster whose `regions` have so many nodes each, in order of preference. Each is named by its place.
+    pub fn stretched(regions: &[usize], shards: usize, copies: usize) -> Self {
+        let mut world = Self::empty();
+        for (region, &nodes) in regions.iter().enumerate() {
+            (0..nodes).for_each(|_| world.join_in(region));
+        }
+        world.found(shards, copies);
+        world.make(Change::Upgrade(base::ClusterVersion::V8));
+        world.list_regions((0..regions.len()).map(|it| it.to_string()).collect());
+        world
+    }
+
+    pub fn list_regions(&mut self, to: Vec<String>) {
+        let from = self.map.regions().names().to_vec();
+        self.map.apply(Change::SetRegions { from, to });
+    }
+
+    pub fn join_in(&mut self, region: usize) {
+        let number = self.map.nodes().len();
+        self.admit(format!("m{number}"), format!("{region}/{}", number % 2));
     }
 
     pub fn join(&mut self, nodes: u32) {

@@ -96,6 +96,7 @@ impl Session {
         if self.state.block != Block::Failed {
             self.session_state.move_slots_unless_it_failed().await;
         }
+        self.end_savepoints_access();
         self.restore(Undo::Rollback);
         if let Some(transaction) = transaction {
             Box::pin(transaction.roll_back()).await;

@@ -185,6 +185,13 @@ impl Session {
         Ok(())
     }
 
+    /// Undoes a `READ ONLY` that was set under any savepoint, so that `ROLLBACK AND CHAIN` does not pass it on.
+    pub(super) fn end_savepoints_access(&self) {
+        if let Some(outermost) = self.state.savepoints.stack.front() {
+            (self.session_state.variables).restore_access(&outermost.saved.variables);
+        }
+    }
+
     pub(super) async fn roll_back_to(&mut self, name: &str) -> Result<SavepointNumber, Failure> {
         self.refuse_outside_block("ROLLBACK TO SAVEPOINT")?;
         if let Some(shortage) = &self.state.savepoints.shortage

@@ -30,6 +30,34 @@ enum Kind {
     Other,
 }
 
+/// How far a statement has been read, for finding a value that is written as a name: `SET app.password = sesame`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Place {
+    Start,
+    /// In a `CREATE` or an `ALTER`, which may have a `SET` clause.
+    Definition,
+    /// After `SET`, in the name of a variable.
+    Variable,
+    /// After the `=` or the `TO` that follows that name, up to the end of the statement.
+    Value,
+    /// In a statement that sets no variable.
+    Elsewhere,
+}
+
+impl Place {
+    fn after(self, token: &str) -> Self {
+        let is = |word: &str| token.eq_ignore_ascii_case(word);
+        match self {
+            _ if is(";") => Self::Start,
+            Self::Start | Self::Definition if is("set") => Self::Variable,
+            Self::Start if is("create") || is("alter") => Self::Definition,
+            Self::Start => Self::Elsewhere,
+            Self::Variable if token.starts_with('=') || is("to") => Self::Value,
+            _ => self,
+        }
+    }
+}
+
 impl Wording {
     /// One for each of the `count` statements that `text` was found to hold.
     pub fn of_each(text: &str, count: usize) -> Vec<Self> {
@@ -64,7 +92,14 @@ impl Wording {
         let mut last_number = u64::from(numbers.max().unwrap_or(0));
         let (mut general, mut folded, mut fingerprint) = (String::new(), String::new(), 0);
         let is_secret = Self::is_secret(text);
-        for (token, kind) in tokens(text.strip_suffix(';').unwrap_or(text)) {
+        let mut place = Place::Start;
+        for (token, mut kind) in tokens(text.strip_suffix(';').unwrap_or(text)) {
+            if is_secret && kind == Kind::Other {
+                if place == Place::Value && ![";", ","].contains(&token) {
+                    kind = Kind::Constant;
+                }
+                place = place.after(token);
+            }
             if general.len() < MAX_GENERAL_BYTES && kind == Kind::Constant {
                 last_number += 1;
                 write!(general, "${last_number}").expect("a string has room");
@@ -139,6 +174,15 @@ mod tests {
     }
 
     #[test]
+    fn only_the_value_of_a_secret_variable_is_taken_for_a_constant() {
+        let shown = |text| Wording::of(text).written;
+        assert_eq!(shown("SET app.password TO a"), "SET app.password TO $1");
+        for text in ["SET search_path = a", "UPDATE t SET password = other"] {
+            assert_eq!(shown(text), text);
+        }
+    }
+
+    #[test]
     fn a_password_is_never_shown() {
         assert_eq!(
             Wording::of("ALTER ROLE r Password 'sesame'").written,
@@ -151,6 +195,11 @@ mod tests {
             "UPDATE t SET new_password = 'sesame'",
             "SELECT format('ALTER ROLE r PASSWORD %L', 'sesame')",
             "ALTER ROLE r /* PASSWORD 'sesame' */ NOLOGIN",
+            "SET app.password = sesame",
+            "set local app.password to open, \"sesame\"",
+            "SET app.password=U&\"sesame\"",
+            "ALTER ROLE r IN DATABASE d SET app.password TO sesame",
+            "CREATE FUNCTION f() RETURNS int SET app.password = sesame BEGIN ATOMIC SELECT 1; END",
         ] {
             let Wording {
                 written, general, ..

@@ -66,6 +66,10 @@ fn define_buckets(library: &mut Library) {
     library.function(
         "width_bucket(numeric, numeric, numeric, int4) -> int4",
         |a| {
+            let is_nan = matches!(&a[0], Value::Numeric(it) if it.is_nan());
+            if is_nan || a[1].is_special() || a[2].is_special() {
+                return Err(bad_buckets(BUCKETS_NEED_NUMBERS));
+            }
             width_bucket(a, |count| {
                 let from_start = |index| a.numeric(index)?.add(&a.numeric(1)?.negate());
                 let scaled = from_start(0)?.multiply(&i128::from(count).into())?;
@@ -79,9 +83,7 @@ fn define_buckets(library: &mut Library) {
     library.function("width_bucket(float8, float8, float8, int4) -> int4", |a| {
         let (value, start, end) = (a.double(0)?, a.double(1)?, a.double(2)?);
         if value.is_nan() || !start.is_finite() || !end.is_finite() {
-            return Err(bad_buckets(
-                "the operand cannot be NaN, and the bounds must be finite",
-            ));
+            return Err(bad_buckets(BUCKETS_NEED_NUMBERS));
         }
         width_bucket(a, |count| {
             Ok((count as f64 * (value - start) / (end - start)) as i128)
@@ -206,6 +208,8 @@ fn least_scale(numeric: &Numeric) -> i32 {
         (scientific.digits.len() as i32 - scientific.exponent).max(0)
     }
 }
+
+const BUCKETS_NEED_NUMBERS: &str = "the operand cannot be NaN, and the bounds must be finite";
 
 /// `passed` says how many whole buckets lie before a value that is between the bounds.
 fn width_bucket(a: &Arguments<'_>, passed: impl Fn(i64) -> Answer<i128>) -> Answer {

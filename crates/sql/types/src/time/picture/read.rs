@@ -20,7 +20,8 @@ pub(crate) fn to_timestamp(text: &str, picture: &str, zone: &Zone) -> Result<Tim
     let reading = Reading::new(text, picture)?;
     let (micros, days) = (reading.micros()?, reading.days()?);
     let own_zone = reading.offset()?.map(Zone::fixed);
-    own_zone.as_ref().unwrap_or(zone).instant(days, micros)
+    let instant = own_zone.as_ref().unwrap_or(zone).instant(days, micros)?;
+    Ok(instant.round(reading.places as u32))
 }
 
 struct Reading<'a> {
@@ -30,7 +31,7 @@ struct Reading<'a> {
     numbers: Vec<(Code, i64)>,
     /// What `MS` has read, in microseconds. It adds to any other fraction of a second.
     millis: i64,
-    /// How many places the last of `FF1` to `FF6` had.
+    /// How many places the last of `FF1` to `FF6` had. The result is rounded to that many.
     places: usize,
     is_west: bool,
 }
@@ -174,8 +175,11 @@ impl<'a> Reading<'a> {
         };
         let (number, length) = self.number(field, digits.filter(|_| is_fixed))?;
         Ok(match field.code {
-            Code::Fraction(places) if length > places => return Err(self.overflow()),
-            Code::Fraction(_) => number * 10_i64.pow(6 - length as u32),
+            // Digits beyond those of the unit count whole units, as in PostgreSQL.
+            Code::Fraction(_) if field.spelling.eq_ignore_ascii_case("MS") => {
+                number * 10_i64.pow(6 - length.min(3) as u32)
+            }
+            Code::Fraction(_) => number * 10_i64.pow(6 - length.min(6) as u32),
             // The year that ends in these digits and is nearest to 2020.
             Code::Year(..4) | Code::IsoYear(..4) if length < 4 => match number {
                 ..70 | 100..520 => number + 2000,
@@ -252,10 +256,6 @@ impl<'a> Reading<'a> {
         let parts = [(hour, 24), (minute, 60), (second, 60), (fraction, SECOND)];
         if !parts.iter().all(|(part, end)| (0..*end).contains(part)) {
             return Err(self.overflow());
-        }
-        if fraction % 10_i64.pow(6 - self.places as u32) != 0 {
-            let feature = "a picture with two fractions of a second that differ in precision";
-            return Err(SqlError::unsupported(feature));
         }
         Ok(hour * HOUR + minute * MINUTE + second * SECOND + fraction)
     }

@@ -13,6 +13,6 @@ Status: mended for the statement that fails
 **Cost.** Each statement copies the list of its session's advisory locks, which is usually empty.
 
 **What remains.** A lock that an earlier statement took stays held, even in the same query string. Its client has been told of it, and may be relying on it. So does one whose statement succeeded, if its own commit then fails. A lock that was released stays released, since another session may have had it.
-These are as in PostgreSQL after any error, but PostgreSQL's default level gives no `40001`.
+These are as in PostgreSQL after any error, but PostgreSQL's default level gives no `40001`. At REPEATABLE READ it keeps the lock just as we do, so the manual states this, and it is no known issue.
 
 **Test.** `./dev known-bugs lost_races`.

@@ -1,6 +1,6 @@
 # A write in `WITH` runs ahead if it assigns a unique column, or its table is written twice
 
-Status: mended for a unique column; open for a table that is written twice
+Status: mended for a unique column. For a table that is written twice it is no bug: PostgreSQL 15.20 gives either answer for one statement, according to its plan
 
 **Found by** the developer who [mended the other forms](jx-write-in-with-runs-ahead.md).
 
@@ -30,4 +30,4 @@ One that [comes to a held key](shifted-key-beside-a-routine.md) no longer fails 
 
 **Cost.** Such a write takes its round trips for each row, where one that fed only a trigger went in batches. Not timed.
 
-**Test.** `tests/sql/postgres/shifted_keys.slt`, and `a_write_in_with_that_assigns_a_unique_column_keeps_pace_with_its_reader`. `a_write_in_with_keeps_pace_though_its_table_is_written_twice` is expected to fail. The end of `tests/sql/postgres/stepped_writes.slt` has the two that any fix must keep right.
+**Test.** `tests/sql/postgres/shifted_keys.slt`, and `a_write_in_with_that_assigns_a_unique_column_keeps_pace_with_its_reader`. `a_write_in_with_whose_table_is_written_twice_may_run_ahead_of_its_reader` passes on both servers. The end of `tests/sql/postgres/stepped_writes.slt` has the two that any fix must keep right.

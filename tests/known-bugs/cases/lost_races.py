@@ -58,10 +58,17 @@ def a_cursor_that_loses_a_race_keeps_no_session_lock(db):
     lose_a_race(db, "FUNCTION work() RETURNS void", "BEGIN; DECLARE c CURSOR FOR SELECT work(); FETCH c; COMMIT")
 
 
-@case("hang", control=False)
-def a_query_string_that_loses_a_race_keeps_no_session_lock(db):
-    """journal/bugs/lost-race-keeps-a-session-lock.md."""
-    lose_a_race(db, "FUNCTION work() RETURNS void", "SELECT pg_advisory_lock(1); SELECT work(); SELECT pg_advisory_unlock(1)")
+@case("promise")
+def a_serialization_failure_undoes_no_lock_and_no_fetch_of_an_earlier_statement(db):
+    """As in PostgreSQL, that is so even if they came in the same query string."""
+    rival, worker = db.session(0), db.session(1)
+    rival("CREATE TABLE counts (id int PRIMARY KEY, n int)", "INSERT INTO counts VALUES (1, 0)")
+    worker("DECLARE dues CURSOR WITH HOLD FOR VALUES (1), (10), (100)", "BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT n FROM counts")
+    rival("UPDATE counts SET n = 1")
+    code = worker.error("SELECT pg_advisory_lock(1); FETCH dues; UPDATE counts SET n = 2")
+    expect(code == "40001", f"the update got {code}")
+    found = worker("ROLLBACK", "SELECT pg_advisory_unlock(1), pg_advisory_unlock(1)"), worker("FETCH dues")
+    expect(found == ([(True, False)], [(10,)]), f"two unlocks and the next row gave {found}")
 
 
 def pay_dues(db, *transaction):

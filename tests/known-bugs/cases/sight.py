@@ -92,11 +92,16 @@ def a_write_in_with_may_shift_a_generated_key_beside_a_function(db):
     expect(code is None, f"the shift got {code}")
 
 
-@case("wrong", coordinators=1)
-def a_write_in_with_keeps_pace_though_its_table_is_written_twice(db):
-    seen = db.session()(
-        "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2), (3)",
-        "CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t'",
-        "WITH d AS (DELETE FROM t RETURNING id) INSERT INTO t SELECT id + 10 FROM d RETURNING total()",
-    )
-    expect(seen == [(3,), (3,), (3,)], f"the function saw {seen}")
+@case("promise", coordinators=1)
+def a_write_in_with_whose_table_is_written_twice_may_run_ahead_of_its_reader(db):
+    """PostgreSQL promises no order. The delete ends first under a hash join, and keeps pace under a nested loop."""
+    sql, seen = db.session(), set()
+    sql("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE wanted (id int PRIMARY KEY); INSERT INTO wanted SELECT generate_series(1, 1000)")
+    sql("CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM t'", "INSERT INTO t VALUES (1), (2), (3)", "ANALYZE")
+    write = "WITH d AS (DELETE FROM t RETURNING id) INSERT INTO t SELECT id + 10 FROM d JOIN wanted USING (id) RETURNING total()"
+    for settings in ([], ["SET LOCAL enable_hashjoin = off", "SET LOCAL enable_mergejoin = off"]):
+        seen.add(tuple(total for (total,) in sql("BEGIN", *settings, write)))
+        rows = sql("SELECT id FROM t ORDER BY id")
+        expect(rows == [(11,), (12,), (13,)], f"the table has {rows}")
+        sql("ROLLBACK")
+    expect((1, 2, 3) in seen and seen <= {(1, 2, 3), (3, 3, 3)}, f"the function saw {seen}")

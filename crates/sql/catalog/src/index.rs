@@ -145,6 +145,32 @@ impl Index {
         self.keys.iter().map(IndexKey::column).collect()
     }
 
+    /// The same index, with no domain's checks in its expressions. It gives the same entries, where both give any.
+    pub fn without_guards(&self) -> Self {
+        let mut bare = self.clone();
+        let keys = bare.keys.iter_mut().map(|key| &mut key.value);
+        (keys.chain(&mut bare.predicate)).for_each(|it| *it = it.without_guards());
+        bare
+    }
+
+    /// What `compute` makes of it for a row that is stored already. That row may be older than some
+    /// check of a domain to which the index converts it, and has its entries all the same.
+    pub fn for_stored_row<T, E>(&self, compute: impl Fn(&Self) -> Result<T, E>) -> Result<T, E> {
+        compute(self).or_else(|error| match self.without_guards() {
+            bare if bare != *self && self.state == IndexState::Ready => compute(&bare),
+            _ => Err(error),
+        })
+    }
+
+    /// Whether two versions of a row differ in any column that it reads.
+    pub fn reads_a_change(&self, old: &[types::Value], new: &[types::Value]) -> bool {
+        let mut differs = false;
+        for expression in self.expressions() {
+            expression.each_column(&mut |at| differs |= !old[at].is_identical(&new[at]));
+        }
+        differs
+    }
+
     /// Its keys and its predicate.
     pub fn expressions(&self) -> impl Iterator<Item = &Expr> {
         let keys = self.keys.iter().map(|key| &key.value);

@@ -100,7 +100,10 @@ impl Editor<'_> {
                 continue;
             }
             for (index, old) in revised.indexes.iter_mut().zip(&table.indexes) {
-                if index != old {
+                // A domain's checks change no entry, and as in PostgreSQL they apply only to new ones.
+                let keeps_entries = old.state == IndexState::Ready
+                    && index.without_guards() == old.without_guards();
+                if index != old && !keeps_entries {
                     (index.id, index.state) = (self.new_storage(), IndexState::Ready);
                 }
             }

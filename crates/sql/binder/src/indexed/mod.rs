@@ -119,7 +119,12 @@ impl Reach {
     pub fn outdates(&self, earlier: &Self, index: &Index, is_revocation: bool) -> bool {
         let is_recorded = (index.personal_schemas.as_ref())
             .is_some_and(|it| is_revocation || *it == self.personal_schemas);
-        let is_kept = |(oid, was)| self.objects.get(oid).is_some_and(|is| is.is_like(was));
+        let heeds_checks = self.has_handlers || earlier.has_handlers;
+        let is_kept = |(oid, was)| {
+            self.objects
+                .get(oid)
+                .is_some_and(|is| is.is_like(was, heeds_checks))
+        };
         let mut new = (self.objects.iter()).filter(|(oid, _)| !earlier.objects.contains_key(oid));
         (self.personal_schemas != earlier.personal_schemas && !is_recorded)
             || !earlier.objects.iter().all(is_kept)
@@ -140,13 +145,19 @@ impl Reach {
 }
 
 impl Reached {
-    fn is_like(&self, other: &Self) -> bool {
+    /// A domain's checks can only turn a result into an error. So they matter only where that may be caught.
+    fn is_like(&self, other: &Self, heeds_checks: bool) -> bool {
         let is_alike = match (&self.object, &other.object) {
             (Object::Routine(a), Object::Routine(b)) if a.owner == b.owner => a.is_like(b),
             (Object::Routine(a), Object::Routine(b)) => a.is_like(&Routine {
                 owner: a.owner,
                 ..Routine::clone(b)
             }),
+            (Object::UserType(a), Object::UserType(b))
+                if !heeds_checks && let Some((a, b)) = a.domain().zip(b.domain()) =>
+            {
+                (a.ty, a.modifier, &a.default) == (b.ty, b.modifier, &b.default)
+            }
             (Object::UserType(a), Object::UserType(b)) => {
                 (&a.labels, a.domain()) == (&b.labels, b.domain())
             }

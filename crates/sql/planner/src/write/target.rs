@@ -308,10 +308,12 @@ impl Target {
                     .for_each(|it| placing.add(Some(it), &mut effects.arrivals));
                 continue;
             }
-            let (before, after) = (
-                self.entry_to_remove(index, old)?,
-                self.entry_to_add(index, new)?,
-            );
+            let before = self.entry_to_remove(index, old)?;
+            let after = match self.entry_to_add(index, new) {
+                // An entry that stays as it is need not meet a domain's later checks.
+                Err(_) if !moves && before.is_some() && !index.reads_a_change(old, new) => continue,
+                after => after?,
+            };
             if before != after {
                 changes_keys |= index.is_unique();
                 let before = before.filter(|_| !base::planted!("keep-an-old-entry"));
@@ -408,17 +410,17 @@ impl Target {
         [old, new]: [Option<&[Value]>; 2],
         batch: &mut Batch,
     ) -> Result<Vec<Entry>, SqlError> {
-        let entries = |row: Option<&[Value]>| {
+        let entries = |index: &Index, row: Option<&[Value]>| {
             row.map_or(Ok(Vec::new()), |it| {
                 self.table.entries(index, it, &self.catalog)
             })
         };
-        let before = match entries(old) {
+        let before = match index.for_stored_row(|it| entries(it, old)) {
             Err(_) if index.state != IndexState::Ready => Vec::new(),
             before => before?,
         };
         // One that is not yet kept up removes just what an ordered index would.
-        let after = entries(new.filter(|_| index.state != IndexState::DeleteOnly))?;
+        let after = entries(index, new.filter(|_| index.state != IndexState::DeleteOnly))?;
         let rows = |all: &[Entry]| base::HashSet::from_iter(all.iter().map(|it| it.row.clone()));
         let (had, has) = (rows(&before), rows(&after));
         (before.into_iter().filter(|it| !has.contains(&it.row)))
@@ -440,7 +442,7 @@ impl Target {
     /// the build, and it must be possible to mend it. After that it may have one from an earlier
     /// version, which must not outlive it.
     fn entry_to_remove(&self, index: &Index, row: &[Value]) -> Result<Option<Entry>, SqlError> {
-        match self.table.entry(index, row, &self.catalog) {
+        match index.for_stored_row(|it| self.table.entry(it, row, &self.catalog)) {
             Err(_) if index.state != IndexState::Ready => Ok(None),
             entry => entry,
         }

@@ -41,7 +41,10 @@ impl Editor<'_> {
                     continue;
                 };
                 if now.outdates(&then, index, is_revocation) || may_be_mended(index, &now) {
-                    self.outdated.insert(index.oid);
+                    // If its own expressions have gained a domain's check, a row that breaks that fails the command.
+                    let is_revised = matches!(before.relation(index.oid),
+                        Some(catalog::Relation::Index(_, old)) if !old.expressions().eq(index.expressions()));
+                    self.outdated.extend((!is_revised).then_some(index.oid));
                     self.change_table(table.oid, |editor, table| {
                         let index = index_mut(table, index.oid);
                         (index.id, index.state) = (editor.new_storage(), IndexState::Ready);

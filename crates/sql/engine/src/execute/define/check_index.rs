@@ -69,7 +69,7 @@ impl Context<'_> {
         while let Some(rows) = rows.next().await? {
             let entries = rows
                 .iter()
-                .map(|row| table.entries(index, row, &self.run.catalog));
+                .map(|row| index.for_stored_row(|it| table.entries(it, row, &self.run.catalog)));
             let entries = entries.collect::<Result<Vec<_>, _>>()?.concat();
             let keys: Vec<_> = entries.iter().map(|it| it.key.clone()).collect();
             for (entry, found) in entries.iter().zip(reader.get(&keys).await?) {

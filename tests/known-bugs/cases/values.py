@@ -118,25 +118,3 @@ def an_after_trigger_lets_a_large_update_through(db):
     expect(sorted(ids) == list(range(1, 2801)), f"{len(ids)} rows fired")
     in_order = [(name, it, True) for it in ids for name in ("a" if it % 100 else "ab")]
     expect(fired == [*in_order, ("c", None, None)], "the firings came in another order, or with other rows")
-
-
-def listed_by_an_aggregate(db, base, call):
-    return db.session()(
-        f"CREATE DOMAIN item AS {base}; CREATE FUNCTION append(text, item) RETURNS text LANGUAGE sql AS 'SELECT $1 || $2::text'",
-        "CREATE AGGREGATE list(item) (SFUNC = append, STYPE = text, INITCOND = '')",
-        f"SELECT {call}",
-    )[0][0]
-
-
-@case("wrong", coordinators=1)
-def an_aggregate_tells_inputs_apart_as_values_of_its_domain(db):
-    """journal/bugs/calls-that-miss-a-domains-details.md."""
-    found = listed_by_an_aggregate(db, "varchar(3)", "list(DISTINCT it) FROM unnest(ARRAY['abc  ', 'abc']) it")
-    expect(found == "abc", f"it gave {found}")
-
-
-@case("wrong", coordinators=1)
-def an_aggregate_reads_a_literal_by_its_domains_fields(db):
-    """journal/bugs/calls-that-miss-a-domains-details.md."""
-    found = listed_by_an_aggregate(db, "interval day", "list('3')")
-    expect(found == "3 days", f"it gave {found}")

@@ -10,6 +10,7 @@ use crate::coerce::types_of;
 use crate::collation::Derivation;
 use crate::query::{check_ordered, is_window_function};
 use crate::relation::Schema;
+use crate::routine::{AggregateInput, Reading};
 use crate::scope::{Clause, Scope, Typed};
 use catalog::{FullType, POSTGRES_VERSION};
 use parser::ast::{Call, CallArguments};
@@ -26,7 +27,7 @@ impl Scope<'_> {
             ));
         }
         if let Some(over) = &call.over {
-            return self.window_call(call, over);
+            return self.window_call(call, over, None);
         }
         let function = &call.function;
         let extension = self.extension_function(function);
@@ -44,7 +45,7 @@ impl Scope<'_> {
             Some(_) => Schema::of(function)?,
         };
         if schema == Schema::Postgres && signature::is_aggregate(name) {
-            return self.aggregate(call);
+            return self.aggregate(call, None);
         }
         if call.within_group && is_window_function(name) {
             return Err(SqlError::unsupported("a hypothetical-set aggregate"));
@@ -160,8 +161,13 @@ impl Scope<'_> {
         )))
     }
 
-    pub fn aggregate_call(&mut self, call: &Call) -> Bound<(Aggregate, FullType, Derivation)> {
-        let (name, is_gathered) = (call.function.name.as_str(), self.gathers_inputs);
+    /// With `users`, the call collects the inputs of that aggregate of a user's.
+    pub(crate) fn aggregate_call(
+        &mut self,
+        call: &Call,
+        users: Option<&Reading>,
+    ) -> Bound<(Aggregate, FullType, Derivation)> {
+        let name = call.function.name.as_str();
         let (arguments, duplicates) = match &call.arguments {
             _ if !call.names.is_empty() => {
                 return Err(SqlError::unsupported("a named argument of an aggregate"));
@@ -175,7 +181,13 @@ impl Scope<'_> {
             CallArguments::All(arguments) => (&arguments[..], Duplicates::Keep),
             CallArguments::Distinct(arguments) => (&arguments[..], Duplicates::Drop),
         };
-        let mut arguments = self.bind_all(arguments)?;
+        let (inputs, mut arguments) = match users {
+            Some(reading) => {
+                let (inputs, element) = self.aggregate_inputs(arguments, reading)?;
+                (inputs, vec![element])
+            }
+            None => (Vec::new(), self.bind_all(arguments)?),
+        };
         check_grouping(call, &arguments)?;
         // The parts are bound in PostgreSQL's order, so that of two mistakes the same is reported.
         let order = || call.order.iter().map(|by| &by.expression);
@@ -195,10 +207,11 @@ impl Scope<'_> {
         if !call.within_group {
             keys = self.bind_all(order())?;
         }
+        sort_by_converted_inputs(&mut keys, &inputs);
         aggregate.filter = filter;
         aggregate.duplicates = duplicates;
         if duplicates == Duplicates::Drop {
-            check_distinct(&arguments, &keys, is_gathered)?;
+            check_distinct(&arguments, &keys, &inputs)?;
         }
         for (by, key) in call.order.iter().zip(keys) {
             key.collation.check_sortable()?;
@@ -237,17 +250,25 @@ impl Scope<'_> {
     }
 }
 
-/// Checks an aggregate with DISTINCT. If `is_gathered`, a key may be one of the values of its one row.
-fn check_distinct(arguments: &[Typed], keys: &[Typed], is_gathered: bool) -> Bound<()> {
-    for argument in arguments {
+/// As in PostgreSQL, a key that repeats an argument of a user's aggregate stands for its converted value.
+fn sort_by_converted_inputs(keys: &mut [Typed], inputs: &[AggregateInput]) {
+    for key in keys {
+        if let Some(input) = inputs.iter().find(|it| it.written == key.expr) {
+            *key = input.converted.clone().deriving(key.collation);
+        }
+    }
+}
+
+/// Checks an aggregate with DISTINCT. `inputs` are those of a user's aggregate, which its one argument holds.
+fn check_distinct(arguments: &[Typed], keys: &[Typed], inputs: &[AggregateInput]) -> Bound<()> {
+    let arguments = arguments
+        .iter()
+        .chain(inputs.iter().map(|it| &it.converted));
+    for argument in arguments.clone() {
         argument.ty.map(check_ordered).transpose()?;
         argument.collation.check_sortable()?;
     }
-    let has = |it: &Expr, key| it == key || (is_gathered && it.operands().contains(key));
-    if !keys
-        .iter()
-        .all(|key| arguments.iter().any(|it| has(&it.expr, &key.expr)))
-    {
+    if !(keys.iter()).all(|key| arguments.clone().any(|it| it.expr == key.expr)) {
         let message =
             "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
         return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));

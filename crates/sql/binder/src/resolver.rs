@@ -289,6 +289,11 @@ impl Resolver {
         &self.names.path
     }
 
+    /// See [`Namespace::precedes_library`].
+    pub fn precedes_library(&self, schema: Oid) -> bool {
+        self.names.precedes_library(schema)
+    }
+
     pub fn has_schema(&self, name: &str) -> bool {
         self.names.catalog.schema_named(name).is_some()
     }

@@ -39,6 +39,15 @@ impl Namespace {
             || (self.catalog.rights(role)).has(Privileges::USAGE, &schema, Extent::Whole)
     }
 
+    /// Whether the path names `schema` before `pg_catalog`, so that its functions hide built-in ones.
+    /// A path that does not name `pg_catalog` has it first. Nodes below cluster version 8 always do.
+    pub fn precedes_library(&self, schema: Oid) -> bool {
+        let names = self.path.names();
+        let ahead = &names[..names.iter().position(|it| it == "pg_catalog").unwrap_or(0)];
+        self.cluster_version >= base::ClusterVersion::V8
+            && (self.catalog.schema(schema)).is_some_and(|it| ahead.contains(&it.name))
+    }
+
     /// What `schema.name` means, or `name` alone.
     pub fn relation(&self, schema: Option<&str>, name: &str) -> Option<Relation<'_>> {
         self.find(schema, |schema| self.catalog.relation_in(schema, name))

@@ -9,6 +9,7 @@ use super::rewrite::contains;
 use super::sets::{holds_set, misplaced_set};
 use crate::Bound;
 use crate::collation::Derivation;
+use crate::routine::Reading;
 use crate::scope::{Clause, Scope, Typed};
 
 /// The result of `GROUPING` has a bit for each argument.
@@ -18,9 +19,10 @@ const MAX_GROUPING_ARGUMENTS: usize = 31;
 type GroupCall = (Deferred, FullType, Derivation);
 
 impl Scope<'_> {
-    pub fn aggregate(&mut self, call: &Call) -> Bound<Typed> {
+    /// See [`aggregate_call`](Self::aggregate_call) for `users`.
+    pub(crate) fn aggregate(&mut self, call: &Call, users: Option<&Reading>) -> Bound<Typed> {
         self.over_groups(&|scope| {
-            let (aggregate, ty, collation) = scope.aggregate_call(call)?;
+            let (aggregate, ty, collation) = scope.aggregate_call(call, users)?;
             Ok((Deferred::Aggregate(aggregate), ty, collation))
         })
     }

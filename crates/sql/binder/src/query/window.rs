@@ -12,6 +12,7 @@ use super::sets::{holds_set, misplaced_set};
 use crate::Bound;
 use crate::algebra::{Frame, FrameEdge, Relation, Window, WindowCall, WindowFunction};
 use crate::collation::Derivation;
+use crate::routine::Reading;
 use crate::scope::{Clause, Scope, Typed};
 
 const FUNCTIONS: [&str; 11] = [
@@ -37,8 +38,14 @@ pub fn windowing_error(message: impl Into<String>) -> SqlError {
 }
 
 impl Scope<'_> {
-    pub fn window_call(&mut self, call: &Call, over: &Over) -> Bound<Typed> {
-        let (function, (ty, modifier), collation) = self.window_function(call)?;
+    /// See [`aggregate_call`](Self::aggregate_call) for `users`.
+    pub(crate) fn window_call(
+        &mut self,
+        call: &Call,
+        over: &Over,
+        users: Option<&Reading>,
+    ) -> Bound<Typed> {
+        let (function, (ty, modifier), collation) = self.window_function(call, users)?;
         if self.clause() != Clause::Results {
             let place = self.clause().name();
             return Err(windowing_error(format!(
@@ -125,6 +132,7 @@ impl Scope<'_> {
     fn window_function(
         &mut self,
         call: &Call,
+        users: Option<&Reading>,
     ) -> Bound<(WindowFunction, catalog::FullType, Derivation)> {
         let name: &str = &match call.function.schema.as_deref() {
             None | Some("pg_catalog") => call.function.name.clone(),
@@ -132,7 +140,7 @@ impl Scope<'_> {
                 .unwrap_or_else(|| call.function.to_string()),
         };
         if signature::is_aggregate(name) {
-            let (aggregate, ty, collation) = self.aggregate_call(call)?;
+            let (aggregate, ty, collation) = self.aggregate_call(call, users)?;
             if matches!(call.arguments, CallArguments::Distinct(_)) || !aggregate.order.is_empty() {
                 return Err(SqlError::unsupported(
                     "DISTINCT or ORDER BY inside a window function",

@@ -4,11 +4,11 @@ use catalog::{Column, Extent, FullType, Parameter, Privileges, Routine, RoutineK
 use parser::ast::{Call, CallArguments, Expression, QualifiedName, TypeName};
 use types::signature::{self, Pattern};
 use types::{
-    Category, Collation, Expr, Function, Modifier, Operation, RoutineCall, Service, SqlError,
-    SqlState, Type, Value,
+    Collation, Expr, Function, Modifier, Operation, RoutineCall, Service, SqlError, SqlState, Type,
+    Value,
 };
 
-use super::overloads::{Reading, choose, domain_of, passed};
+use super::overloads::{Reading, choose, passed};
 use super::template::template;
 use crate::algebra::Relation;
 use crate::call::wrong_kind;
@@ -17,9 +17,11 @@ use crate::scope::{Clause, Scope, Typed};
 use crate::{Bound, Derivation, ResultColumn, Work};
 
 /// A call whose arguments have been converted.
-struct Applied {
+pub(super) struct Applied {
     /// As a [`RoutineCall`] has them.
-    operands: Vec<Expr>,
+    pub operands: Vec<Expr>,
+    /// For each input, the type and the domain to which it has been converted.
+    pub inputs: Vec<ResultColumn>,
     returns: Type,
     modifier: Option<Modifier>,
     outputs: Vec<ResultColumn>,
@@ -41,11 +43,12 @@ impl Scope<'_> {
             && call.filter.is_none()
             && call.order.is_empty()
             && call.over.is_none();
+        let captured = Vec::from_iter(self.levels.iter().map(|it| it.captures.len()));
         let mut arguments = self.bind_all_but_rows(written)?;
         let extension = self.extension_function(name);
         let reading = match self.chooses_as_of_old(&routines) {
             true => super::old_overloads::choose(call, routines, &arguments)?,
-            false => choose(call, routines, &arguments, extension.as_deref())?,
+            false => self.choose_on_path(call, routines, &arguments, extension.as_deref())?,
         };
         if let Some(reading) = &reading {
             self.note_reading(call, reading, &arguments);
@@ -59,18 +62,17 @@ impl Scope<'_> {
             return self.plain_call(&name, arguments, &call.names).map(Some);
         };
         let routine = reading.routine.clone();
-        let is_listable = matches!(arguments[..], [Typed { ty: Some(ty), .. }] if ty.scalar() == ty && ty != Type::Record);
         let collation = Derivation::among(&arguments)?;
-        let inputs = Vec::from_iter(arguments.iter().map(|it| ResultColumn {
-            modifier: domain_of(it),
-            ..ResultColumn::new("input", Type::Text)
-        }));
         let mut applied = self.apply_routine(&reading, arguments)?;
         check_kind(&routine, name, is_plain)?;
         if routine.kind == RoutineKind::Aggregate {
-            let group = self.group_as_array(call, written, &reading, is_listable)?;
-            applied.operands.splice(..routine.inputs().count(), [group]);
-            applied.operands.extend(template(&inputs)?);
+            // The arguments are bound again, perhaps in an outer query, whose columns are then not read here.
+            for (level, count) in self.levels.iter_mut().zip(captured) {
+                level.captures.truncate(count);
+            }
+            let group = self.group_as_array(call, &reading)?;
+            applied.operands.splice(..applied.inputs.len(), [group]);
+            applied.operands.extend(template(&applied.inputs)?);
         }
         Ok(Some(
             self.result_of_routine(&routine, applied)?
@@ -79,7 +81,7 @@ impl Scope<'_> {
     }
 
     /// A `ROW(..)` is left for [`bind_rows`](Self::bind_rows), since its parameter gives its values their types.
-    fn bind_all_but_rows(&mut self, written: &[Expression]) -> Bound<Vec<Typed>> {
+    pub(super) fn bind_all_but_rows(&mut self, written: &[Expression]) -> Bound<Vec<Typed>> {
         let bind = |it: &Expression| match it {
             Expression::Row(_) => Ok(Typed::new(Expr::Constant(Value::Null), Type::Record)),
             _ => self.bind(it),
@@ -87,7 +89,7 @@ impl Scope<'_> {
         written.iter().map(bind).collect()
     }
 
-    fn bind_rows(
+    pub(super) fn bind_rows(
         &mut self,
         written: &[Expression],
         arguments: &mut [Typed],
@@ -105,43 +107,6 @@ impl Scope<'_> {
             arguments[place] = self.bind_as(row, ty, signature::Coercion::Implicit)?;
         }
         Ok(())
-    }
-
-    /// A user's aggregate is folded over an array of its inputs, so it takes every clause that `array_agg` does.
-    fn group_as_array(
-        &mut self,
-        call: &Call,
-        written: &[Expression],
-        reading: &Reading,
-        is_listable: bool,
-    ) -> Bound<Expr> {
-        let (mut call, mut inputs) = (call.clone(), written.to_vec());
-        let is_distinct = matches!(call.arguments, CallArguments::Distinct(_));
-        let schema = || Some("pg_catalog".to_owned());
-        // Inputs are told apart as values of their parameters' types.
-        let types = reading.patterns.iter().zip(reading.domains());
-        for (input, (pattern, domain)) in inputs.iter_mut().zip(types) {
-            if let (true, &Pattern::Exactly(ty)) = (is_distinct, pattern)
-                && let Some(to) = name_of(ty, self.resolver.base_modifier(ty, domain))
-            {
-                let cast = Expression::Cast(input.clone().into(), to.into());
-                let keys = call.order.iter_mut().map(|it| &mut it.expression);
-                (keys.filter(|it| *it == input)).for_each(|it| *it = cast.clone());
-                *input = cast;
-            }
-        }
-        if !is_listable {
-            inputs = vec![Expression::Row(inputs)];
-        }
-        (call.function.schema, call.function.name) = (schema(), "array_agg".to_owned());
-        call.arguments = match is_distinct {
-            true => CallArguments::Distinct(inputs),
-            false => CallArguments::All(inputs),
-        };
-        let outer = std::mem::replace(&mut self.gathers_inputs, !is_listable);
-        let group = self.call(&call);
-        self.gathers_inputs = outer;
-        Ok(group?.expr)
     }
 
     fn result_of_routine(&mut self, routine: &Routine, applied: Applied) -> Bound<Typed> {
@@ -169,7 +134,11 @@ impl Scope<'_> {
         })
     }
 
-    fn apply_routine(&mut self, reading: &Reading, arguments: Vec<Typed>) -> Bound<Applied> {
+    pub(super) fn apply_routine(
+        &mut self,
+        reading: &Reading,
+        arguments: Vec<Typed>,
+    ) -> Bound<Applied> {
         let (routine, parameters) = (&*reading.routine, passed(&reading.routine));
         self.need_to_call(routine);
         let collation = self.collation_inside(routine, Derivation::among(&arguments)?);
@@ -225,6 +194,7 @@ impl Scope<'_> {
         });
         Ok(Applied {
             operands,
+            inputs: with_declared_domains(fields, routine),
             outputs: outputs.collect::<Bound<_>>()?,
             returns: settle(routine.returns.pattern())?,
             modifier: modifier_of(routine.returns),
@@ -439,6 +409,7 @@ impl Scope<'_> {
         row.extend(outputs.map(|(place, _)| Expr::Constant(slot(place).into())));
         let Applied {
             operands,
+            inputs: _,
             outputs,
             returns: _,
             modifier: _,
@@ -453,18 +424,12 @@ impl Scope<'_> {
     }
 }
 
-/// That of a built-in type, with `modifier` if it rounds. A cast would cut a string that is too long.
-fn name_of(ty: Type, modifier: Option<Modifier>) -> Option<TypeName> {
-    let mut name = TypeName::built_in(ty)?;
-    let rounds = ty == Type::Numeric || ty == Type::Interval || ty.category() == Category::DateTime;
-    if rounds
-        && modifier.is_some()
-        && let Ok(Expression::Cast(_, spelled)) =
-            parser::parse_expression(&format!("NULL::{}", ty.display(modifier)))
-    {
-        name.modifiers = spelled.modifiers;
+/// `inputs` have the domains that polymorphic parameters stand for. This adds those of the other parameters.
+fn with_declared_domains(mut inputs: Vec<ResultColumn>, routine: &Routine) -> Vec<ResultColumn> {
+    for (input, parameter) in inputs.iter_mut().zip(routine.inputs()) {
+        input.modifier = parameter.ty.modifier().or(input.modifier);
     }
-    Some(name)
+    inputs
 }
 
 /// PostgreSQL puts a body in SQL in place of its call, and so checks no null that it leaves unused.
@@ -501,7 +466,7 @@ fn choose_procedure(
     arguments: &[Typed],
 ) -> Bound<Reading> {
     let name = &call.function;
-    let reading = choose(call, routines, arguments, None).and_then(|it| match it {
+    let reading = choose(call, routines, arguments, None, &|_| false).and_then(|it| match it {
         None if !signature::is_aggregate(&name.name) => {
             signature::function(&name.to_string(), &types_of(arguments)).map(|_| None)
         }

@@ -1,5 +1,6 @@
 //! Calls of the routines that users have defined, and the statements inside those.
 
+mod aggregate;
 mod call;
 mod old_overloads;
 mod overloads;
@@ -13,7 +14,9 @@ pub use self::types::{
     FieldModifiers, ValueType, conversion, declared_collation, declared_type, fields_of,
     row_type_of,
 };
+pub(crate) use aggregate::AggregateInput;
 pub use call::support_call;
+pub(crate) use overloads::Reading;
 pub use overloads::rivals_of;
 pub use renewal::with_renewed_calls;
 pub use standard::{BoundBody, bind_body, bind_in_body, inputs_of, on_path, with_bindings};

@@ -78,6 +78,7 @@ pub(super) fn choose(
         domains: Vec::new(),
     }));
     let (name, with_library) = (call.function.to_string(), is_bare && call.names.is_empty());
-    let chosen = signature::choose_routine(&name, with_library, &overloads, &types_of(arguments))?;
+    let chosen =
+        signature::choose_routine(&name, with_library, &overloads, 0, &types_of(arguments))?;
     Ok(chosen.map(|place| readings.swap_remove(place)))
 }

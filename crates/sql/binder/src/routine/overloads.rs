@@ -12,7 +12,7 @@ use crate::query::Views;
 use crate::scope::{Scope, Typed};
 
 /// One way to read a call.
-pub(super) struct Reading {
+pub(crate) struct Reading {
     pub routine: Rc<Routine>,
     /// For each argument, the place of its parameter among those that are [`passed`].
     pub places: Vec<usize>,
@@ -134,6 +134,35 @@ impl Scope<'_> {
         })
     }
 
+    /// As [`choose`], where a schema that the search path has before `pg_catalog` hides built-in functions.
+    pub(super) fn choose_on_path(
+        &self,
+        call: &Call,
+        routines: Vec<Rc<Routine>>,
+        arguments: &[Typed],
+        extension: Option<&str>,
+    ) -> Bound<Option<Reading>> {
+        // The text of a view or of a standard body was written under some other path.
+        let heeds_path =
+            matches!(self.views, Views::Outside | Views::Defining(_)) && self.made_with.is_none();
+        let is_ahead = |it: &Routine| heeds_path && self.resolver.precedes_library(it.schema);
+        if !matches!(self.views, Views::Defining(_)) {
+            return choose(call, routines, arguments, extension, &is_ahead);
+        }
+        // That text is stored, and there the bare name will mean the built-in function.
+        let now = choose(call, routines.clone(), arguments, extension, &is_ahead)?;
+        let later = choose(call, routines, arguments, extension, &|_| false);
+        let oid = |it: &Option<Reading>| it.as_ref().map(|it| it.routine.oid);
+        if later.is_ok_and(|later| oid(&later) == oid(&now)) {
+            return Ok(now);
+        }
+        let feature = format!(
+            "a function that hides pg_catalog.{}, in a view or an SQL-standard function body,",
+            call.function.name
+        );
+        Err(types::SqlError::unsupported(feature).with_hint("Name the function's schema."))
+    }
+
     fn is_in_library(&self, schema: Option<&str>, name: &str) -> bool {
         let function = QualifiedName {
             schema: schema.map(str::to_owned),
@@ -200,6 +229,7 @@ pub fn rivals_of(routine: Oid, call: &Call, arguments: &[Typed], catalog: &Catal
             vec![routine.clone(), other.clone()],
             &arguments,
             None,
+            &|_| false,
         );
         matches!(chosen, Ok(Some(it)) if it.routine.oid == routine.oid)
     };
@@ -213,11 +243,13 @@ pub fn rivals_of(routine: Oid, call: &Call, arguments: &[Typed], catalog: &Catal
 
 /// `None` if it means one of the library's functions. `routines` are in the order of the search path.
 /// `extension` is what the library calls an extension's function that the name leads to as well.
+/// `is_ahead` says whether a routine hides a built-in function that takes the same types.
 pub(super) fn choose(
     call: &Call,
     routines: Vec<Rc<Routine>>,
     arguments: &[Typed],
     extension: Option<&str>,
+    is_ahead: &dyn Fn(&Routine) -> bool,
 ) -> Bound<Option<Reading>> {
     let mut readings: Vec<Reading> = Vec::new();
     for reading in routines
@@ -258,7 +290,9 @@ pub(super) fn choose(
     let with_library = with_library && call.names.is_empty() && !is_exact;
     let written = call.function.to_string();
     let name = extension.unwrap_or(&written);
-    let chosen = signature::choose_routine(name, with_library, &overloads, &types_of(arguments));
+    let ahead = (readings.iter().take_while(|it| is_ahead(&it.routine))).count();
+    let types = types_of(arguments);
+    let chosen = signature::choose_routine(name, with_library, &overloads, ahead, &types);
     let chosen = chosen.map_err(|mut error| {
         error.message = error.message.replacen(name, &written, 1);
         error

@@ -124,8 +124,6 @@ pub struct Scope<'a> {
     pub choices: Option<Box<crate::explicit::Choices>>,
     /// Whether it marks each argument that a call leaves out as [`Omitted`](types::Operation::Omitted).
     pub marks_omissions: bool,
-    /// Whether the aggregate being bound gathers, as one row, the several inputs of a user's.
-    pub gathers_inputs: bool,
     pub needs: Needs,
     pub mentions: RefCell<BTreeSet<catalog::Oid>>,
     /// The array of each enum's labels, which all expressions that need it share.
@@ -156,7 +154,6 @@ impl<'a> Scope<'a> {
             looked_up_by: None,
             choices: None,
             marks_omissions: false,
-            gathers_inputs: false,
             needs: Needs::default(),
             mentions: RefCell::default(),
             enum_labels: RefCell::default(),

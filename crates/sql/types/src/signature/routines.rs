@@ -6,11 +6,13 @@ use super::{Pattern, candidates};
 use crate::{SqlError, Type};
 
 /// The place among `overloads` of the one that a call means, or `None` if it means the library's.
-/// That has a say only `with_library`, and then hides any overload that takes just the same types.
+/// That has a say only `with_library`, and then hides any overload that takes just the same types,
+/// except the first `ahead`, whose schemas the search path has before `pg_catalog`.
 pub fn choose_routine(
     name: &str,
     with_library: bool,
     overloads: &[Overload],
+    ahead: usize,
     arguments: &[Option<Type>],
 ) -> Result<Option<usize>, SqlError> {
     let candidate = |function, Overload { patterns, domains }| Candidate {
@@ -21,10 +23,11 @@ pub fn choose_routine(
     let library = candidates(name, arguments)
         .into_iter()
         .filter(|_| with_library);
-    let library = Vec::from_iter(library.map(|it| Overload {
+    let mut library = Vec::from_iter(library.map(|it| Overload {
         patterns: it.patterns,
         domains: it.domains,
     }));
+    library.retain(|it| !overloads[..ahead].contains(it));
     let own = overloads
         .iter()
         .enumerate()

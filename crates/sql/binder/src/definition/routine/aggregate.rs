@@ -1,7 +1,10 @@
 //! CREATE AGGREGATE.
 
+use std::rc::Rc;
+
 use catalog::{
-    Aggregation, Body, ParameterMode, Privileges, RoutineKind, RoutineType, Stability, Support,
+    Aggregation, Body, ParameterMode, Privileges, Routine, RoutineKind, RoutineType, Stability,
+    Support,
 };
 use parser::ast::QualifiedName;
 use parser::ast::definition::CreateAggregate;
@@ -84,6 +87,16 @@ impl Editor<'_> {
                 && !it.returns_set
                 && it.inputs().count() == inputs.len()
         });
+        // An overload for just these domains wins over those for their base types, the library's too.
+        let is_exact = |it: &Rc<Routine>| it.signature() == inputs;
+        let has_exact =
+            inputs.iter().any(|it| it.modifier().is_some()) && own.iter().any(|it| is_exact(it));
+        own.retain(|it| !has_exact || is_exact(it));
+        let with_library = with_library && !has_exact;
+        let ahead = (own
+            .iter()
+            .take_while(|it| self.names.precedes_library(it.schema)))
+        .count();
         let overloads = Vec::from_iter(own.iter().map(|it| {
             let wanted = it.signature();
             let is_another = |at: &usize| wanted[*at].modifier() != inputs[*at].modifier();
@@ -99,7 +112,7 @@ impl Editor<'_> {
             .iter()
             .any(|it| matches!(it, RoutineType::Polymorphic(_)));
         let (support, declared, settled) =
-            match signature::choose_routine(&name.name, with_library, &overloads, &types)? {
+            match signature::choose_routine(&name.name, with_library, &overloads, ahead, &types)? {
                 Some(place) => {
                     self.require(Privileges::EXECUTE, own[place].oid)?;
                     let declared = own[place].returns.pattern();

@@ -46,6 +46,20 @@ def expect_alike(sessions, *statements):
     expect(before == after, f"{before} in the original, {after} once its dump is loaded")
 
 
+@case("lost", coordinators=1)
+def a_dump_keeps_a_transactions_id_a_test_of_a_whole_row_and_an_untyped_default(db):
+    """The simulator's `dumped_expressions` tries every function, operator and cast. This is the same through pg_dump itself."""
+    sessions = dumped_and_loaded(
+        db,
+        "CREATE TYPE cash AS (amount numeric, rate numeric)",
+        "CREATE FUNCTION nvl(a anycompatible, b anycompatible DEFAULT '0') RETURNS anycompatible IMMUTABLE LANGUAGE sql AS 'SELECT coalesce(a, b)'",
+        "CREATE TABLE orders (id int, writer xid8 DEFAULT pg_current_xact_id(), price cash, is_priced bool GENERATED ALWAYS AS (price IS DISTINCT FROM NULL) STORED)",
+        "CREATE INDEX ON orders (nvl(id))",
+        "INSERT INTO orders (id, price) VALUES (1, ROW(5, NULL)), (2, ROW(7, 0.9)), (NULL, NULL)",
+    )
+    expect_alike(sessions, "SELECT nvl(id), writer::text, is_priced FROM orders ORDER BY 1")
+
+
 @case("wrong", coordinators=1)
 def a_view_that_compares_citext_ignores_case_once_its_dump_is_loaded(db):
     """A dump is loaded with an empty search path, so an extension's operator is printed with its schema."""

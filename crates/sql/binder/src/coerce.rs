@@ -272,7 +272,12 @@ impl Scope<'_> {
         let from = typed.ty;
         let mut expr = self.convert_visibly(typed, to)?;
         // A constant `name` would be printed as text, whose collation is another.
-        if from.is_none() && to == Type::Name {
+        // A null would not show what fields it has.
+        let is_null_row = matches!(
+            (&expr, to.scalar()),
+            (Expr::Constant(Value::Null), Type::Composite(_))
+        );
+        if from.is_none() && (to == Type::Name || is_null_row) {
             self.mark_type(&mut expr, to);
         }
         // Widening an integer takes no operation, but a definition must remember that it was asked for.

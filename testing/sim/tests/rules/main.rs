@@ -17,6 +17,7 @@ mod decisions;
 mod definitions;
 mod disk_room;
 mod drivers;
+mod dumped_expressions;
 mod early;
 mod escrow;
 mod feeds;

@@ -155,7 +155,12 @@ impl Editor<'_> {
     }
 
     /// Likewise, without the casts that storing it in a column implied.
-    pub fn respell_stored(&self, expr: &Expr, table: &Table, ty: Type) -> Bound<Expression> {
+    pub fn respell_stored(
+        &self,
+        expr: &Expr,
+        table: &Table,
+        ty: catalog::FullType,
+    ) -> Bound<Expression> {
         parser::parse_expression(&self.mirror().spell_stored(table, expr, ty))
     }
 

@@ -110,11 +110,12 @@ impl Editor<'_> {
         let (was, column) = (&old.columns[at], &table.columns[at]);
         table.columns[at].source = match &was.source {
             Source::Null => Source::Null,
-            Source::Default(value) => {
-                Source::Default(self.default(&self.respell_stored(value, old, was.ty)?, column)?)
-            }
+            Source::Default(value) => Source::Default(self.default(
+                &self.respell_stored(value, old, (was.ty, was.modifier))?,
+                column,
+            )?),
             Source::Generated(value) => Source::Generated(self.generated(
-                &self.respell_stored(value, old, was.ty)?,
+                &self.respell_stored(value, old, (was.ty, was.modifier))?,
                 table,
                 at,
             )?),

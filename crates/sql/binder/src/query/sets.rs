@@ -52,6 +52,15 @@ impl Scope<'_> {
         };
         self.inputs.has_steady_variables |= callee == Operation::Service(Service::Variable);
         let mut result = Typed::new(Expr::Apply(callee, operands), signature.returns);
+        // `pg_current_xact_id()` has the operation of `txid_current()`, which gives a bigint.
+        if (callee, signature.returns)
+            == (
+                Operation::Service(Service::TransactionId),
+                types::Type::Xid8,
+            )
+        {
+            self.mark_type(&mut result.expr, signature.returns);
+        }
         if returns_set(&result.expr) {
             self.admit_set()?;
         }

@@ -23,7 +23,10 @@ impl Mirror {
         let (Source::Default(value) | Source::Generated(value)) = &column.source else {
             return None;
         };
-        Some(self.printer(table, layout).assigned(value, column.ty))
+        Some(
+            self.printer(table, layout)
+                .assigned(value, (column.ty, column.modifier)),
+        )
     }
 
     pub(crate) fn index_definition(&self, table: &Table, index: &Index, layout: Layout) -> String {

@@ -8,7 +8,7 @@ use types::{
 };
 
 use super::parentheses::{Shape, Side};
-use super::typing::{declared_as, written};
+use super::typing::written;
 use super::{Layout, list};
 use crate::Mirror;
 
@@ -53,26 +53,32 @@ impl Printer<'_> {
         self.argument(expression, None)
     }
 
-    /// What is stored in a column of type `ty`, less the casts that storing it implies.
-    pub fn assigned(&self, expression: &Expr, ty: Type) -> String {
+    /// What is stored in a column of this type, less the casts that storing it implies.
+    pub fn assigned(&self, expression: &Expr, (ty, modifier): catalog::FullType) -> String {
         let is_implied = |from| coercion(from, ty).is_some_and(|it| it <= Coercion::Assignment);
         let type_of = |operand: &Expr| match operand {
             Expr::Constant(Value::Text(_)) => Some(Type::Text),
             _ => self.type_of(operand),
         };
         match expression {
+            // A cast to some other domain was written, and has checks of its own.
+            Expr::Apply(Operation::Guarded(_, domain), _)
+                if domain.as_domain().is_some() && Some(*domain) != modifier =>
+            {
+                self.argument(expression, None)
+            }
             Expr::Apply(
                 Operation::Fit(..)
                 | Operation::Guarded(..)
                 | Operation::Written(Type::Composite(_)),
                 operands,
-            ) => self.assigned(&operands[0], ty),
+            ) => self.assigned(&operands[0], (ty, modifier)),
             Expr::Apply(Operation::Cast(to), operands)
                 if *to == ty && type_of(&operands[0]).is_some_and(is_implied) =>
             {
                 self.argument(&operands[0], None)
             }
-            _ => self.argument(expression, self.type_of(expression).or(Some(ty))),
+            _ => self.argument(expression, self.type_as(expression, Some(ty)).or(Some(ty))),
         }
     }
 
@@ -106,7 +112,7 @@ impl Printer<'_> {
 
     /// As a value of type `wanted`, if that is given.
     fn print(&self, expression: &Expr, wanted: Option<Type>) -> Printed {
-        let own = self.type_of(expression);
+        let own = self.type_as(expression, wanted);
         let ty = own.or(wanted);
         let printed = match expression {
             Expr::Column(at) if self.is_of_trigger => {
@@ -146,8 +152,8 @@ impl Printer<'_> {
             (And, _) => self.infix("AND", Shape::And, operands, |_| ty),
             (Or, _) => self.infix("OR", Shape::Or, operands, |_| ty),
             (Not, [operand]) => self.negation(operand),
-            (IsNull | IsTrue | IsFalse, [operand]) => self.test(operand, "IS", operation),
-            (IsDistinctFrom | NullIf, [a, b]) if self.compares_hidden_citext(operands) => {
+            (IsNull | IsTrue | IsFalse, [operand]) => self.test(operand, operation, false),
+            (IsDistinctFrom | NullIf, [a, b]) if self.compares_hidden_citext(operands, ty) => {
                 self.through_arrays(operation, a, b)
             }
             (IsDistinctFrom, _) => self.comparison("IS DISTINCT FROM", operands),
@@ -187,7 +193,7 @@ impl Printer<'_> {
             (Record | Field(_) | Guarded(..) | Subject(_), _) => {
                 self.of_user_type(operation, operands)
             }
-            _ => match declared_as(operation, operands) {
+            _ => match self.declared_as(operation, operands, ty) {
                 Some(function) => self.call(function, written(function, operands)),
                 None => call(&format!("{operation:?}"), None),
             },
@@ -245,13 +251,8 @@ impl Printer<'_> {
                 {
                     self.cast(self.print(operand, Some(ty)), ty, None).0
                 }
-                Pattern::Exactly(ty) => self.argument(operand, Some(ty)),
-                _ if let Expr::Apply(Operation::Written(ty), inner) = operand
-                    && self.type_of(&inner[0]) == Some(*ty)
-                    && self.may_have_a_domain(&inner[0]) =>
-                {
-                    self.cast(self.print(operand, None), *ty, None).0
-                }
+                Pattern::Exactly(ty) => self.argument(self.as_given(operand), Some(ty)),
+                _ if let Some(cast) = self.cast_to_base_type(operand) => cast,
                 _ => self.argument(operand, settled(place)),
             };
             let value = match arguments.len() < place {
@@ -273,6 +274,31 @@ impl Printer<'_> {
         Printed(format!("{name}({})", list(arguments)), Shape::Call)
     }
 
+    /// An argument without its conversion to its parameter's domain, if it had that domain already.
+    /// Printed as a cast, that would be kept, and an index would no longer match the call that made it.
+    fn as_given<'e>(&self, operand: &'e Expr) -> &'e Expr {
+        let Expr::Apply(guard @ Operation::Guarded(ty, domain), inner) = operand else {
+            return operand;
+        };
+        let has_domain = match &inner[0] {
+            Expr::Column(at) => {
+                (self.columns[*at].ty, self.columns[*at].modifier) == (*ty, Some(*domain))
+            }
+            Expr::Apply(operation, _) => operation == guard,
+            _ => false,
+        };
+        if has_domain { &inner[0] } else { operand }
+    }
+
+    /// An argument that is marked as of a base type, if it would be read as of a domain without a cast.
+    fn cast_to_base_type(&self, operand: &Expr) -> Option<String> {
+        let Expr::Apply(Operation::Written(ty), inner) = operand else {
+            return None;
+        };
+        (self.type_of(&inner[0]) == Some(*ty) && self.may_have_a_domain(&inner[0]))
+            .then(|| self.cast(self.print(operand, None), *ty, None).0)
+    }
+
     /// IS DISTINCT FROM and NULLIF have no place for a schema. But an array's elements are compared as
     /// their type says, whatever the search path.
     fn through_arrays(&self, operation: Operation, one: &Expr, other: &Expr) -> Printed {
@@ -288,8 +314,9 @@ impl Printer<'_> {
     }
 
     /// Whether these are compared as `citext`, whose operators the search path does not lead to.
-    fn compares_hidden_citext(&self, operands: &[Expr]) -> bool {
-        self.common_type(operands) == Some(Type::Citext)
+    /// `result` is the type of the whole, which is all that nulls leave to go by.
+    fn compares_hidden_citext(&self, operands: &[Expr], result: Option<Type>) -> bool {
+        self.common_type(operands).or(result) == Some(Type::Citext)
             && self.mirror.extension_qualifier("citext").is_some()
     }
 
@@ -324,7 +351,7 @@ impl Printer<'_> {
         use Operation::{In, IsFalse, IsNull, IsTrue};
         match (operand, operand.operands()) {
             (&Expr::Apply(test @ (IsNull | IsTrue | IsFalse), _), [tested]) => {
-                self.test(tested, "IS NOT", test)
+                self.test(tested, test, true)
             }
             (Expr::Apply(In, _), [needle, rest @ ..]) => {
                 self.membership(needle, Comparison::NotEqual, "ALL", rest)
@@ -337,12 +364,15 @@ impl Printer<'_> {
         }
     }
 
-    fn test(&self, operand: &Expr, verb: &str, test: Operation) -> Printed {
-        let word = match test {
-            Operation::IsTrue => "TRUE",
-            Operation::IsFalse => "FALSE",
-            _ => "NULL",
+    /// `IS NULL` of a row asks about each of its fields, but [`Operation::IsNull`] asks about the whole.
+    fn test(&self, operand: &Expr, test: Operation, is_negated: bool) -> Printed {
+        let (word, is_negated) = match test {
+            Operation::IsTrue => ("TRUE", is_negated),
+            Operation::IsFalse => ("FALSE", is_negated),
+            _ if self.is_row(operand) => ("DISTINCT FROM NULL", !is_negated),
+            _ => ("NULL", is_negated),
         };
+        let verb = if is_negated { "IS NOT" } else { "IS" };
         let operand = self.within(self.print(operand, None), Shape::Operator, Side::First);
         Printed(format!("{operand} {verb} {word}"), Shape::Operator)
     }
@@ -426,6 +456,13 @@ impl Printer<'_> {
             .iter()
             .position(|it| matches!(it, Expr::Constant(_)));
         let wanted = |place: usize| match self.type_of(&operands[place]) {
+            // A shift's distance is an integer, whatever is shifted.
+            own if ["<<", ">>"].contains(&symbol) => match place {
+                0 => Some(ty),
+                _ => own.or(Some(Type::Integer)),
+            },
+            // A smallint constant looks like an integer.
+            Some(own) if own.size_bytes() > ty.size_bytes() => Some(ty),
             Some(own) if own.is_integer() && (is_evident || place != widened.unwrap_or(0)) => None,
             _ => Some(ty),
         };
@@ -509,6 +546,12 @@ impl Printer<'_> {
                 let (field, time) = (quote(field), self.argument(time, wanted(1)));
                 Printed(format!("EXTRACT({field} FROM {time})"), Shape::Call)
             }
+            ([operand], _)
+                if name == "pg_typeof"
+                    && let Some(cast) = self.cast_to_base_type(operand) =>
+            {
+                Printed(format!("pg_typeof({cast})"), Shape::Call)
+            }
             ([operand], _) if function.is_operator() => {
                 let operand = self.print(operand, wanted(0));
                 let operand = self.within(operand, Shape::Operator, Side::First);
@@ -519,11 +562,13 @@ impl Printer<'_> {
                 self.infix(&symbol, Shape::of_operator(&symbol), operands, wanted)
             }
             _ => {
+                // A keyword such as CURRENT_TIMESTAMP takes nothing but digits.
+                let is_keyword = (types::identifier::RESERVED.split_whitespace())
+                    .any(|it| it == name)
+                    && (operands.iter())
+                        .all(|it| matches!(it, Expr::Constant(Value::Integer(0..))));
                 let operands = operands.iter().enumerate();
                 let arguments = list(operands.map(|(place, it)| self.argument(it, wanted(place))));
-                let is_keyword = types::identifier::RESERVED
-                    .split_whitespace()
-                    .any(|it| it == name);
                 let text = match (is_keyword, &arguments[..]) {
                     (true, "") => name.to_ascii_uppercase(),
                     (true, _) => format!("{}({arguments})", name.to_ascii_uppercase()),
@@ -531,6 +576,9 @@ impl Printer<'_> {
                         .and_then(|it| self.mirror.extension_qualifier(it)) =>
                     {
                         format!("{schema}.{name}({arguments})")
+                    }
+                    _ if self.mirror.is_library_hidden(name) => {
+                        format!("pg_catalog.{}({arguments})", quote(name))
                     }
                     (false, _) => format!("{}({arguments})", quote(name)),
                 };

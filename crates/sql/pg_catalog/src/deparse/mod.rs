@@ -86,7 +86,12 @@ impl Mirror {
     }
 
     /// Likewise, less the casts that storing it in a column of that type implies.
-    pub fn spell_stored(&self, table: &catalog::Table, expression: &Expr, ty: Type) -> String {
+    pub fn spell_stored(
+        &self,
+        table: &catalog::Table,
+        expression: &Expr,
+        ty: catalog::FullType,
+    ) -> String {
         self.printer(table, Layout::Exact).assigned(expression, ty)
     }
 
@@ -111,7 +116,7 @@ impl Mirror {
                 let domain = self.catalog().user_type(oid)?.domain()?;
                 Some(
                     self.printer_over(&[], layout)
-                        .assigned(domain.default.as_ref()?, domain.ty),
+                        .assigned(domain.default.as_ref()?, (domain.ty, domain.modifier)),
                 )
             }
             Stored::Check(oid) if let Some((_, check)) = self.catalog().domain_constraint(oid) => {

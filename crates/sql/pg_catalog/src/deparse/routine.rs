@@ -4,9 +4,9 @@ use catalog::{
     Body, Deferral, Oid, Parameter, ParameterMode, Routine, RoutineKind, RoutineType, Stability,
     Table, Trigger, TriggerEvent,
 };
-use types::Type;
 use types::identifier::{self, quote};
 use types::signature::Pattern;
+use types::{Expr, Type, Value};
 
 use super::{Layout, list};
 use crate::Mirror;
@@ -53,6 +53,12 @@ impl Mirror {
             .any(|it| it.oid == routine.oid)
     }
 
+    /// Whether the search path has a user's routine of this name before `pg_catalog`.
+    pub(super) fn is_library_hidden(&self, name: &str) -> bool {
+        let visible = self.namespace.routines(None, name);
+        (visible.iter()).any(|it| self.namespace.precedes_library(it.schema))
+    }
+
     /// With its schema, unless the search path leads to it.
     pub(crate) fn bare_routine_name(&self, routine: &Routine) -> String {
         match self.is_routine_visible(routine) {
@@ -70,7 +76,16 @@ impl Mirror {
     pub(crate) fn parameter_default(&self, parameter: &Parameter) -> Option<String> {
         let (value, ty) = parameter.default.as_ref()?;
         let no_columns = Table::new(Oid(0), Oid(0), "", Oid(0), base::TableId(0));
-        Some(self.spell_stored(&no_columns, value, ty.unwrap_or(Type::Text)))
+        // A polymorphic parameter's literal has no type until a call gives it one.
+        Some(match (value, ty) {
+            (Expr::Constant(Value::Null), None) => "NULL".to_owned(),
+            (Expr::Constant(Value::Text(text)), None) => literal(text),
+            _ => self.spell_stored(
+                &no_columns,
+                value,
+                (ty.unwrap_or(Type::Text), parameter.ty.modifier()),
+            ),
+        })
     }
 
     fn parameter(&self, routine: &Routine, it: &Parameter) -> String {

@@ -1,5 +1,6 @@
 //! The type of a bound expression, which does not record them all.
 
+use types::signature::Parameter;
 use types::{Expr, Function, Operation, Pattern, Type, Value};
 
 use super::expression::Printer;
@@ -30,15 +31,39 @@ impl Printer<'_> {
             }
             NullIf if operands.len() > 2 => self.type_of(&operands[0]),
             Coalesce | Greatest | Least | NullIf => self.common_type(operands),
-            Slice | Collate(_) | Omitted => self.type_of(operands.first()?),
+            // A slice of an `oidvector` is a plain array.
+            Slice => self.type_of(operands.first()?)?.element()?.array(),
+            Collate(_) | Omitted => self.type_of(operands.first()?),
             Subscript => self.type_of(operands.first()?)?.element(),
             Record => Some(Type::Record),
-            Service(_) => match declared_as(operation, operands)?.declaration().returns {
+            Service(_) => match self
+                .declared_as(operation, operands, None)?
+                .declaration()
+                .returns
+            {
                 Pattern::Exactly(ty) => Some(ty),
                 _ => None,
             },
             Subquery(_) => None,
             _ => Some(Type::Boolean),
+        }
+    }
+
+    /// Its type in a place that wants a value of type `wanted`. An `xid8` is kept as an integer, but no
+    /// cast leads from an integer to an `xid8`. So what looks like one in such a place is an `xid8` already.
+    pub(super) fn type_as(&self, expression: &Expr, wanted: Option<Type>) -> Option<Type> {
+        match self.type_of(expression)? {
+            own if own.is_integer() && wanted == Some(Type::Xid8) => wanted,
+            own => Some(own),
+        }
+    }
+
+    /// Whether it is a composite value or a record.
+    pub(super) fn is_row(&self, expression: &Expr) -> bool {
+        match expression {
+            Expr::Parameter(_) => self.is_of_trigger,
+            Expr::Constant(value) => matches!(value, Value::Record(_)),
+            _ => self.type_of(expression).is_some_and(Type::is_row),
         }
     }
 
@@ -77,6 +102,43 @@ impl Printer<'_> {
         }
     }
 
+    /// The overload in the library that stands for this call. Several may share one operation. Of those
+    /// it is the first that suits the operands best, and then the one that gives the type `returns`.
+    pub(super) fn declared_as(
+        &self,
+        operation: Operation,
+        operands: &[Expr],
+        returns: Option<Type>,
+    ) -> Option<Function> {
+        if let Operation::Function(function, _) = operation {
+            return Some(function);
+        }
+        let is_misfit = |(parameter, operand): &(&Parameter, &Expr)| {
+            let own = match operand {
+                Expr::Constant(Value::Text(_)) => Some(Type::Text),
+                _ => self.type_of(operand),
+            };
+            matches!((parameter.pattern, own), (Pattern::Exactly(ty), Some(own)) if ty.category() != own.category())
+        };
+        let overloads = Function::all().filter(|function| {
+            function.operation(Type::Void) == Some(operation)
+                && written(*function, operands).len() == function.declaration().parameters.len()
+        });
+        overloads.min_by_key(|function| {
+            let declared = function.declaration();
+            let misfits = declared
+                .parameters
+                .iter()
+                .zip(operands)
+                .filter(is_misfit)
+                .count();
+            (
+                misfits,
+                Some(declared.returns) != returns.map(Pattern::Exactly),
+            )
+        })
+    }
+
     pub(super) fn field_of(&self, record: &Expr, index: usize) -> Option<catalog::Column> {
         self.mirror
             .catalog()
@@ -91,6 +153,7 @@ impl Printer<'_> {
         types.reduce(|common, next| match (common, next) {
             (Type::Varchar, Type::Text) | (Type::Integer, Type::Oid) => next,
             (Type::Char | Type::Name, Type::Text | Type::Varchar) => next,
+            (_, Type::Xid8) => next,
             _ if is_wider_integer(next.scalar(), common.scalar()) => next,
             _ => common,
         })
@@ -123,17 +186,6 @@ fn type_of_constant(value: &Value) -> Option<Type> {
         Value::Interval(_) => Type::Interval,
         Value::Jsonb(_) => Type::Jsonb,
         Value::Array(array) => array.ty(),
-    })
-}
-
-/// The first overload in the library that stands for this call.
-pub(super) fn declared_as(operation: Operation, operands: &[Expr]) -> Option<Function> {
-    if let Operation::Function(function, _) = operation {
-        return Some(function);
-    }
-    Function::all().find(|function| {
-        function.operation(Type::Void) == Some(operation)
-            && written(*function, operands).len() == function.declaration().parameters.len()
     })
 }
 

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use clap::Parser;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
-use twin::{History, Pair, Round, Tally};
+use twin::{Evaluations, History, Pair, Round, Tally};
 
 /// Put random queries to Ledgerline and to PostgreSQL 15, and compare their answers
 ///
@@ -24,6 +24,9 @@ struct Args {
     /// In place of queries, draw definitions and writes, for a plain table and a partitioned one
     #[arg(long)]
     writes: bool,
+    /// In place of queries, draw statements that count their calls or choose among tied rows
+    #[arg(long, conflicts_with = "writes")]
+    once: bool,
     /// Go on until at least this many queries have been judged
     #[arg(long, default_value_t = 2_000)]
     queries: usize,
@@ -51,6 +54,7 @@ async fn main() -> anyhow::Result<ExitCode> {
     if args.print {
         match args.writes {
             true => print!("{}", History::draw(first)),
+            false if args.once => print!("{}", Evaluations::draw(first)),
             false => print!("{}", Round::draw(first)),
         }
         return Ok(ExitCode::SUCCESS);
@@ -77,6 +81,7 @@ async fn compare(args: &Args, first: u64) -> anyhow::Result<Tally> {
         let pair = Pair::connect(&args.ledgerline, &args.postgres).await?;
         let outcome = match args.writes {
             true => pair.play_history(&History::draw(seed)).await?,
+            false if args.once => pair.play_evaluations(&Evaluations::draw(seed)).await?,
             false => pair.play(&Round::draw(seed)).await?,
         };
         progress.inc(outcome.judged() as u64);

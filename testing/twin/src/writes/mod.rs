@@ -10,7 +10,7 @@ mod statements;
 
 use std::fmt;
 
-use fastrand::Rng;
+use crate::dice::Dice;
 
 const STEPS: usize = 60;
 
@@ -46,37 +46,9 @@ enum Kind {
     UnorderedWrite,
 }
 
-struct Dice(Rng);
-
-impl Dice {
-    fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
-        choices[self.0.usize(..choices.len())].clone()
-    }
-
-    fn one_in(&mut self, count: u32) -> bool {
-        self.0.u32(..count) == 0
-    }
-
-    /// One of `patterns`, with each `{a|b|c}` in it replaced by one of its choices, and each `{n}`
-    /// by a number below `n`.
-    fn fill(&mut self, patterns: &[&str]) -> String {
-        let mut text = self.pick(patterns).to_owned();
-        while let Some(end) = text.find('}') {
-            let start = text[..end].rfind('{').expect("braces match");
-            let inside = &text[start + 1..end];
-            let chosen = match inside.parse::<u32>() {
-                Ok(bound) => self.0.u32(..bound).to_string(),
-                Err(_) => self.pick(&Vec::from_iter(inside.split('|'))).to_owned(),
-            };
-            text.replace_range(start..=end, &chosen);
-        }
-        text
-    }
-}
-
 impl History {
     pub fn draw(seed: u64) -> Self {
-        let mut dice = Dice(Rng::with_seed(seed));
+        let mut dice = Dice::new(seed);
         let tables = dice.tables();
         let step = |place| match place % 20 {
             0 => dice.refill(),

@@ -5,10 +5,10 @@ use std::pin::pin;
 
 use anyhow::Context;
 use futures_util::SinkExt;
-use tokio_postgres::{Client, Error, SimpleQueryMessage};
+use tokio_postgres::{Client, Error};
 
 use super::{History, Kind, Layout, Step};
-use crate::answer::Complaint;
+use crate::outcome::{Outcome, Outcomes, apart_from, outcome, query};
 use crate::{Difference, Pair, Tally};
 
 const ROWS: &str =
@@ -27,12 +27,6 @@ const DEFINITIONS: &str = "
 const CHECK_INDEXES: &str = "
     SELECT ledgerline.check_index(relname::text) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
     WHERE nspname = current_schema AND relkind = 'i'";
-
-/// The rows and the counts of some statements, sorted.
-type Outcome = Result<Vec<String>, Complaint>;
-
-/// Ledgerline's, and PostgreSQL's.
-type Outcomes = (Outcome, Outcome);
 
 impl Pair {
     pub async fn play_history(&self, history: &History) -> anyhow::Result<Tally> {
@@ -62,21 +56,6 @@ impl Pair {
                 .with_context(place)?;
         }
         Ok(tally)
-    }
-
-    async fn must_run(&self, text: &str) -> anyhow::Result<()> {
-        self.postgres
-            .batch_execute(text)
-            .await
-            .context("PostgreSQL")?;
-        self.ledgerline
-            .batch_execute(text)
-            .await
-            .context("Ledgerline")
-    }
-
-    async fn on_both(&self, text: &str) -> Result<Outcomes, Error> {
-        tokio::try_join!(query(&self.ledgerline, text), query(&self.postgres, text))
     }
 
     /// Returns the first outcomes that differ.
@@ -150,39 +129,4 @@ async fn begin(client: &Client, step: &Step) -> Result<Outcome, Error> {
         Ok(vec![format!("{} rows", sink.finish().await?)])
     };
     outcome(copy.await)
-}
-
-async fn query(client: &Client, text: &str) -> Result<Outcome, Error> {
-    let show = |message| match message {
-        SimpleQueryMessage::Row(row) => {
-            Some(Vec::from_iter((0..row.len()).map(|it| row.get(it).unwrap_or("NULL"))).join(" | "))
-        }
-        SimpleQueryMessage::CommandComplete(count) => Some(format!("{count} rows")),
-        _ => None,
-    };
-    outcome((client.simple_query(text).await).map(|all| all.into_iter().filter_map(show).collect()))
-}
-
-fn outcome(lines: Result<Vec<String>, Error>) -> Result<Outcome, Error> {
-    match lines {
-        Ok(mut lines) => {
-            lines.sort();
-            Ok(Ok(lines))
-        }
-        Err(error) => Complaint::of(error).map(Err),
-    }
-}
-
-/// The lines that `own` has more often than `other`.
-fn apart_from(own: &Outcome, other: &Outcome) -> String {
-    let mut lines = match own {
-        Ok(lines) => lines.clone(),
-        Err(complaint) => return complaint.to_string(),
-    };
-    for line in other.iter().flatten() {
-        if let Some(place) = lines.iter().position(|it| it == line) {
-            lines.remove(place);
-        }
-    }
-    format!("{:.600}", lines.join("; "))
 }

@@ -4,13 +4,13 @@
 
 use base::effort::progress;
 use parser::ast::{Expression, Literal, SubqueryUse};
-use types::{Expr, Operation, SqlError, Type, signature};
+use types::{Comparison, Expr, Operation, SqlError, Test, Type, signature};
 
 use crate::Bound;
 use crate::coerce::types_of;
 use crate::collation::Derivation;
 use crate::inputs::EFFORT_FOR_A_NODE;
-use crate::scope::{Scope, Typed, syntax_error};
+use crate::scope::{Clause, Scope, Typed, syntax_error};
 
 pub fn boolean(operation: Operation, operands: Vec<Expr>) -> Typed {
     Typed::new(Expr::Apply(operation, operands), Type::Boolean)
@@ -139,18 +139,17 @@ impl Scope<'_> {
 
     /// A row is null if all its values are.
     pub fn is_null(&mut self, value: &Expression) -> Bound<Typed> {
-        Ok(joined(Operation::And, self.null_tests(value)?))
+        self.null_test(value, Operation::RowIsNull)
     }
 
     /// A row is not null if none of its values is.
     pub fn is_not_null(&mut self, value: &Expression) -> Bound<Typed> {
-        Ok(joined(
-            Operation::And,
-            self.null_tests(value)?.into_iter().map(not).collect(),
-        ))
+        self.null_test(value, Operation::RowIsNotNull)
     }
 
-    fn null_tests(&mut self, value: &Expression) -> Bound<Vec<Expr>> {
+    /// Tests each field apart where that repeats no work, since shards and indexes can serve such
+    /// tests. Any other row is given whole to `of_row`.
+    fn null_test(&mut self, value: &Expression, of_row: Operation) -> Bound<Typed> {
         let parts = match value {
             Expression::Row(values) => {
                 (self.row_values(values)?.into_iter().map(|it| it.expr)).collect()
@@ -158,18 +157,39 @@ impl Scope<'_> {
             _ => {
                 let whole = self.bind(value)?;
                 match self.contents(&whole)? {
-                    Some(contents) => contents,
-                    None if whole.ty == Some(Type::Record) => {
-                        return Err(SqlError::unsupported(
-                            "IS NULL of a record whose fields are not known",
-                        ));
-                    }
-                    None => vec![whole.expr],
+                    Some(contents) if self.may_test_fields(&whole.expr) => contents,
+                    None if whole.ty != Some(Type::Record) => vec![whole.expr],
+                    _ => return self.test_whole_row(whole.expr, of_row),
                 }
             }
         };
-        let test = |part| Expr::Apply(Operation::IsNull, vec![part]);
-        Ok(parts.into_iter().map(test).collect())
+        let test = |part| match (Expr::Apply(Operation::IsNull, vec![part]), of_row) {
+            (is_null, Operation::RowIsNull) => is_null,
+            (is_null, _) => not(is_null),
+        };
+        Ok(joined(
+            Operation::And,
+            parts.into_iter().map(test).collect(),
+        ))
+    }
+
+    /// Whether each field of `row` may be taken from a copy of it.
+    fn may_test_fields(&self, row: &Expr) -> bool {
+        match (row, self.clause()) {
+            (Expr::Apply(Operation::Record, _), _) => true,
+            (_, Clause::Stored(_)) => !self.is_unrepeatable(row),
+            _ => !self.is_costly_to_repeat(row),
+        }
+    }
+
+    fn test_whole_row(&mut self, row: Expr, test: Operation) -> Bound<Typed> {
+        if let Clause::Stored(place) = self.clause()
+            && self.resolver.cluster_version() < base::ClusterVersion::V8
+        {
+            let feature = format!("a null test of a volatile or anonymous record in {place}");
+            return Err(SqlError::unsupported(feature).with_hint("Finalize the upgrade first."));
+        }
+        Ok(boolean(test, vec![row]))
     }
 
     /// The candidates that read no column are given one type, if there are several and they have one.
@@ -181,34 +201,54 @@ impl Scope<'_> {
                 .map(|it| Ok(self.infix("=", subject, it)?.expr));
             return Ok(joined(Operation::Or, tests.collect::<Bound<_>>()?));
         }
-        let (needle, candidates) = (self.bind(subject)?, self.bind_all(candidates)?);
-        let (mut others, mut fixed): (Vec<_>, Vec<_>) = candidates
-            .into_iter()
-            .partition(|it| it.expr.reads_columns());
+        let (needle, mut others) = (self.bind(subject)?, self.bind_all(candidates)?);
+        let has_effects = |it: &Typed| self.has_effects(&it.expr);
+        let (is_bound_again, is_eager) = (has_effects(&needle), others.iter().any(has_effects));
+        let is_fixed = |it: &Typed| !it.expr.reads_columns();
+        let mut fixed = vec![needle.clone()];
+        fixed.extend(others.iter().filter(|it| is_fixed(it)).cloned());
         let mut tests = Vec::new();
-        fixed.insert(0, needle.clone());
         match signature::common_type("IN", &types_of(&fixed)) {
             Ok(common) if fixed.len() > 2 && common.element().is_none() => {
-                let compared = self.operator("=", &[needle.ty, Some(common)])?.parameters[0];
-                Derivation::among(&fixed)?.check_comparable()?;
-                let mut operands = vec![self.convert(needle.clone(), compared)?];
-                for candidate in fixed.drain(1..) {
-                    progress(EFFORT_FOR_A_NODE);
-                    operands.push(self.convert(candidate, common)?.cast(common, compared));
-                }
-                tests.push(Expr::Apply(Operation::In, operands));
+                others.retain(|it| !is_fixed(it));
+                tests.push(self.is_in_list(fixed, common, is_eager)?);
             }
-            _ => others.extend(fixed.drain(1..)),
+            // Calls are made in the order written. The other order is that of stored indexes.
+            _ if is_bound_again || is_eager => {}
+            _ => others.sort_by_key(is_fixed),
         }
         self.inputs
             .count_expressions(others.len().saturating_mul(needle.expr.node_count()))?;
         for candidate in others {
-            tests.push(
-                self.apply_operator("=", vec![needle.clone(), candidate])?
-                    .expr,
-            );
+            // As in PostgreSQL, each comparison evaluates the subject anew.
+            let needle = match is_bound_again && !tests.is_empty() {
+                true => self.bind(subject)?,
+                false => needle.clone(),
+            };
+            tests.push(self.apply_operator("=", vec![needle, candidate])?.expr);
         }
         Ok(joined(Operation::Or, tests))
+    }
+
+    /// Whether the first of `values` is among the others, which are given the type `common`. If
+    /// `is_eager`, those are all evaluated first, as PostgreSQL's are.
+    fn is_in_list(&mut self, mut values: Vec<Typed>, common: Type, is_eager: bool) -> Bound<Expr> {
+        let compared = self
+            .operator("=", &[values[0].ty, Some(common)])?
+            .parameters[0];
+        Derivation::among(&values)?.check_comparable()?;
+        let mut operands = vec![self.convert(values.remove(0), compared)?];
+        for candidate in values {
+            progress(EFFORT_FOR_A_NODE);
+            operands.push(self.convert(candidate, common)?.cast(common, compared));
+        }
+        let Some(array) = compared.array().filter(|_| is_eager) else {
+            return Ok(Expr::Apply(Operation::In, operands));
+        };
+        let list = operands.split_off(1);
+        operands.push(Expr::Apply(Operation::Array(array), list));
+        let any = Operation::Any(Test::Compare(Comparison::Equal));
+        Ok(Expr::Apply(any, operands))
     }
 
     pub fn between(

@@ -292,6 +292,15 @@ impl Scope<'_> {
             record.ty,
             fields.as_deref().unwrap_or_default(),
         );
+        // As in PostgreSQL, each field of `(f()).*` makes the call anew.
+        for (field, _) in fields.iter_mut().flatten().skip(1) {
+            if let Expr::Apply(Operation::Field(_), whole) = &mut field.expr
+                && whole[0] == record.expr
+                && self.has_effects(&record.expr)
+            {
+                whole[0] = self.bind(written)?.expr;
+            }
+        }
         fields.ok_or_else(|| match record.ty {
             Some(Type::Record) => {
                 SqlError::unsupported("taking apart a record whose fields are not known")

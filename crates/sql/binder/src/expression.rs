@@ -8,7 +8,7 @@ use crate::Bound;
 use crate::coerce::common_modifier;
 use crate::collation::Derivation;
 use crate::comparison::boolean;
-use crate::query::check_ordered;
+use crate::query::{check_ordered, replace};
 use crate::scope::{Clause, Scope, Typed};
 use parser::ast::{Case, Expression, Literal};
 
@@ -18,10 +18,15 @@ const _: () = assert!(MAX_LEVELS_EACH * parser::MAX_NESTING <= Expr::MAX_DEPTH);
 
 impl Scope<'_> {
     pub fn bind(&mut self, expression: &Expression) -> Bound<Typed> {
-        match self.choices {
+        let calls_beside = std::mem::take(&mut self.written_calls);
+        let value = match self.choices {
             None => self.bind_node(expression),
             Some(_) => self.noting(expression, |it| it.bind_node(expression)),
-        }
+        };
+        let written_calls = std::mem::replace(&mut self.written_calls, calls_beside);
+        let value = value?;
+        self.written_calls += self.check_not_copied(&value.expr, written_calls)?;
+        Ok(value)
     }
 
     fn bind_node(&mut self, expression: &Expression) -> Bound<Typed> {
@@ -162,14 +167,14 @@ impl Scope<'_> {
 
     fn case(&mut self, case: &Case) -> Bound<Typed> {
         let (mut conditions, mut results) = (Vec::new(), Vec::new());
-        let mut volatile: Option<Typed> = None;
+        let mut bound_once: Option<Typed> = None;
         for (when, then) in &case.arms {
             conditions.push(match &case.subject {
                 None => self.condition("CASE/WHEN", when)?,
                 Some(subject) => {
-                    let subject = volatile.take().map_or_else(|| self.bind(subject), Ok)?;
+                    let subject = bound_once.take().map_or_else(|| self.bind(subject), Ok)?;
                     self.inputs.count_expressions(subject.expr.node_count())?;
-                    volatile = self.has_effects(&subject.expr).then(|| subject.clone());
+                    bound_once = self.is_bound_once(&subject.expr).then(|| subject.clone());
                     let collation = subject.collation.implicit();
                     let (subject, ty) = self.settle(subject)?;
                     let pair = vec![
@@ -189,9 +194,10 @@ impl Scope<'_> {
         let collation = Derivation::among(&results)?;
         let (mut results, ty) = self.unify("CASE", results)?;
         let otherwise = results.remove(0);
-        let subject = volatile
-            .map(|_| take_subject(&mut conditions))
-            .transpose()?;
+        let subject = match bound_once {
+            Some(subject) => self.take_subject(subject.expr, &mut conditions)?,
+            None => None,
+        };
         let operation = if subject.is_some() {
             Operation::Switch
         } else {
@@ -210,24 +216,44 @@ impl Scope<'_> {
             ..Typed::new(expr, ty).deriving(collation)
         })
     }
-}
 
-/// Turns `subject = a`, `subject = b` into `a`, `b`, and gives the subject.
-fn take_subject(tests: &mut [Expr]) -> Bound<Expr> {
-    let mut subjects = Vec::new();
-    for test in tests.iter_mut() {
-        if let Expr::Apply(Operation::Compare(_), sides) = test {
-            subjects.push(sides.remove(0));
-            *test = sides.remove(0);
+    /// Whether all the arms of a CASE must share one evaluation of this subject.
+    fn is_bound_once(&self, subject: &Expr) -> bool {
+        match self.clause() {
+            Clause::Stored(_) => self.has_effects(subject),
+            _ => {
+                self.is_costly_to_repeat(subject)
+                    || subject.contains(&|it| matches!(it, Operation::Subquery(_)))
+            }
         }
     }
-    if subjects.len() < tests.len() || subjects.iter().any(|it| *it != subjects[0]) {
-        return Err(
-            SqlError::unsupported("CASE of a volatile value against several types")
-                .with_hint("Cast each WHEN to the type of the value."),
-        );
+
+    /// Turns `subject = a`, `subject = b` into `a`, `b`, and gives the subject as they compare it. If
+    /// they compare it in different ways, they stay whole and share it.
+    fn take_subject(&mut self, subject: Expr, tests: &mut [Expr]) -> Bound<Option<Expr>> {
+        let compared = tests[0].operands()[0].clone();
+        let is_alike = |test: &Expr| matches!(test, Expr::Apply(Operation::Compare(_), sides) if sides[0] == compared);
+        if tests.iter().all(is_alike) {
+            for test in tests {
+                *test = test.operands()[1].clone();
+            }
+            return Ok(Some(compared));
+        }
+        if let Clause::Stored(place) = self.clause() {
+            let feature = format!("CASE of a volatile value against several types in {place}");
+            return Err(SqlError::unsupported(feature)
+                .with_hint("Cast each WHEN to the type of the value."));
+        }
+        let shared = self.share(subject.clone());
+        for test in tests {
+            if let Expr::Apply(_, sides) = test {
+                replace(&mut sides[0], &mut |part| {
+                    (*part == subject).then(|| shared.clone())
+                });
+            }
+        }
+        Ok(None)
     }
-    Ok(subjects.swap_remove(0))
 }
 
 fn literal(literal: &Literal) -> Bound<Typed> {

@@ -25,6 +25,8 @@ pub struct Inputs {
     parameters: Vec<Option<Type>>,
     slots: usize,
     expressions: usize,
+    /// How many ids have been given to [shared values](types::Operation::Once).
+    once_ids: u32,
     /// Whether the statement is known to call `set_config`.
     pub sets_variables: bool,
     /// Whether a `current_setting` was bound before that was known.
@@ -48,6 +50,7 @@ impl Inputs {
             parameters: declared.to_vec(),
             slots: 0,
             expressions: 0,
+            once_ids: 0,
             sets_variables: false,
             has_steady_variables: false,
             time_literals: TimeLiterals::Absolute,
@@ -108,6 +111,11 @@ impl Inputs {
     pub fn slot(&mut self) -> usize {
         self.slots += 1;
         self.count() - 1
+    }
+
+    pub fn once_id(&mut self) -> u32 {
+        self.once_ids += 1;
+        self.once_ids
     }
 
     pub fn is_slot(&self, index: usize) -> bool {

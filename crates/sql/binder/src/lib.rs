@@ -27,6 +27,7 @@ pub mod indexed;
 mod input_checks;
 mod inputs;
 mod needs;
+mod once;
 mod query;
 mod record;
 mod relation;
@@ -79,6 +80,8 @@ pub struct BoundStatement {
     pub nested: Nested,
     /// How many parameters it has in all: the client's, and then the slots.
     pub slots: usize,
+    /// Whether it is one of a routine's statements.
+    pub is_in_routine: bool,
     /// In a routine, the variable that each parameter stands for.
     pub variables: Vec<parser::ast::plpgsql::Slot>,
     /// To be evaluated before it runs, for the errors of their domains.
@@ -150,6 +153,7 @@ fn bind_with(
     let needs = scope.take_needs();
     let nested = scope.finish(work.relation_mut());
     let (slots, time_literals) = (inputs.count(), inputs.time_literals);
+    let is_in_routine = inputs.environment.is_some();
     let again = inputs.for_another_try();
     let variables = std::mem::take(&mut inputs.variables);
     let input_checks = std::mem::take(&mut inputs.checks);
@@ -170,6 +174,7 @@ fn bind_with(
         },
         work,
         is_explained: false,
+        is_in_routine,
         variables,
         input_checks,
         nested,

@@ -1,8 +1,6 @@
 //! Several values taken together: records, and the comparison of rows.
 
-use types::{
-    Expr, Label, Modifier, Operation, Service, SqlError, SqlState, Type, Value, Volatility,
-};
+use types::{Expr, Label, Modifier, Operation, SqlError, SqlState, Type, Value};
 
 use crate::query::Views;
 use crate::scope::{Clause, KnownField, Provenance, RecordKind, Scope, Typed, syntax_error};
@@ -105,7 +103,7 @@ impl Scope<'_> {
         let wanted =
             (kind.fields.iter()).filter(|it| name.is_none_or(|name| it.column.name == name));
         let field = |it: &KnownField| {
-            let field = it.column.typed(field_of(value, it.place));
+            let field = it.column.typed(self.field_at(value, it.place));
             (field, it.column.clone(), it.source)
         };
         Ok(Some(wanted.map(field).collect()))
@@ -118,7 +116,19 @@ impl Scope<'_> {
         };
         self.inputs
             .count_expressions(width * value.expr.node_count())?;
-        Ok(Some((0..width).map(|it| field_of(value, it)).collect()))
+        Ok(Some(
+            (0..width).map(|it| self.field_at(value, it)).collect(),
+        ))
+    }
+
+    fn field_at(&self, record: &Typed, place: usize) -> Expr {
+        match &record.expr {
+            // Were the whole row made for each field, it would make the other fields' calls too.
+            Expr::Apply(Operation::Record, values) if self.is_unrepeatable(&record.expr) => {
+                values[place].clone()
+            }
+            whole => Expr::Apply(Operation::Field(place), vec![whole.clone()]),
+        }
     }
 
     /// Which of the kinds of record `value` is, if that is known.
@@ -184,38 +194,59 @@ impl Scope<'_> {
         }
         let mut pairs: Vec<[Typed; 2]> = left.into_iter().zip(right).map(Into::into).collect();
         self.note_pairs(&pairs);
+        let is_unrepeatable =
+            |pair: &[Typed; 2]| pair.iter().any(|it| self.is_unrepeatable(&it.expr));
+        let are_unrepeatable = Vec::from_iter(pairs.iter().map(is_unrepeatable));
         let Some(last) = pairs.pop() else {
             return Err(SqlError::unsupported("comparing rows of no values"));
         };
-        let mut tests = |operator: &str, pairs: &[[Typed; 2]]| {
-            let tests = pairs.iter().map(|pair| self.compare(operator, pair));
-            tests.collect::<Bound<Vec<_>>>()
-        };
-        let mut whole = tests(operator, &pairs)?;
-        whole.extend(tests(operator, &[last])?);
+        let is_ordering = matches!(operator, "<" | "<=" | ">" | ">=");
+        for value in pairs.iter_mut().flatten().filter(|_| is_ordering) {
+            self.share_leading_value(&mut value.expr)?;
+        }
+        let mut whole = self.compare_each(operator, &pairs)?;
+        whole.push(self.compare(operator, &last)?);
         match operator {
             _ if pairs.is_empty() => Ok(whole.remove(0)),
             "=" => Ok(Expr::Apply(Operation::And, whole)),
             "<>" => Ok(Expr::Apply(Operation::Or, whole)),
-            "<" | "<=" | ">" | ">=" if pairs.iter().flatten().any(|it| is_drawn(&it.expr)) => {
-                let feature = "ordering rows by a value that is random or has effects";
-                Err(SqlError::unsupported(feature).with_hint("Work it out in a subquery in FROM."))
-            }
-            "<" | "<=" | ">" | ">=" => {
-                let strict = tests(&operator[..1], &pairs)?;
-                let deciding = strict.into_iter().chain(whole.pop()).collect();
-                let equal = tests("=", &pairs)?;
+            _ if is_ordering => {
+                let mut deciding = self.compare_each(&operator[..1], &pairs)?;
+                deciding.extend(whole.pop());
+                let equal = self.compare_each("=", &pairs)?;
                 let nodes: usize = equal.iter().map(Expr::node_count).sum();
                 self.inputs.count_expressions(equal.len() * nodes)?;
+                let difference = match are_unrepeatable.contains(&true) {
+                    true => first_difference_lazily(deciding, equal),
+                    false => first_difference(deciding, &equal),
+                };
+                if are_unrepeatable[0] {
+                    return Ok(difference);
+                }
                 // This adds nothing to the meaning, but bounds a scan of a key.
                 let bound = self.compare(&format!("{}=", &operator[..1]), &pairs[0])?;
-                let conditions = vec![bound, first_difference(deciding, &equal)];
-                Ok(Expr::Apply(Operation::And, conditions))
+                Ok(Expr::Apply(Operation::And, vec![bound, difference]))
             }
             _ => Err(SqlError::unsupported(format!(
                 "comparing rows by {operator}"
             ))),
         }
+    }
+
+    /// To order two rows, each value but the last is compared more than once.
+    fn share_leading_value(&mut self, value: &mut Expr) -> Bound<()> {
+        if let Clause::Stored(place) = self.clause()
+            && self.is_unrepeatable(value)
+        {
+            let feature = format!("ordering rows by a volatile value in {place}");
+            return Err(SqlError::unsupported(feature));
+        }
+        *value = self.share(std::mem::replace(value, Expr::Constant(Value::Null)));
+        Ok(())
+    }
+
+    fn compare_each(&mut self, operator: &str, pairs: &[[Typed; 2]]) -> Bound<Vec<Expr>> {
+        pairs.iter().map(|it| self.compare(operator, it)).collect()
     }
 
     fn compare(&mut self, operator: &str, pair: &[Typed; 2]) -> Bound<Expr> {
@@ -230,24 +261,6 @@ impl Scope<'_> {
     }
 }
 
-/// Whether it would matter that `value` is worked out more than once.
-fn is_drawn(value: &Expr) -> bool {
-    use Service::{ChangingVariable, ClockTime, CurrentValue, LastValue};
-    value.contains(&|operation| match operation {
-        Operation::Service(ChangingVariable | ClockTime | CurrentValue | LastValue) => false,
-        Operation::Service(service) => service.volatility() == Volatility::Volatile,
-        _ => false,
-    })
-}
-
-fn field_of(record: &Typed, place: usize) -> Expr {
-    match &record.expr {
-        // Were the whole row made for each field, it would draw for the others too.
-        Expr::Apply(Operation::Record, values) if is_drawn(&record.expr) => values[place].clone(),
-        whole => Expr::Apply(Operation::Field(place), vec![whole.clone()]),
-    }
-}
-
 /// Rows are ordered by their first pair that is not equal.
 fn first_difference(deciding: Vec<Expr>, equal: &[Expr]) -> Expr {
     let mut ways = Vec::new();
@@ -256,4 +269,17 @@ fn first_difference(deciding: Vec<Expr>, equal: &[Expr]) -> Expr {
         ways.push(Expr::all(conditions.collect()).expect("there is a test"));
     }
     Expr::Apply(Operation::Or, ways)
+}
+
+/// Like [`first_difference`], but evaluates nothing after a pair that has a null. Keys cannot serve it.
+fn first_difference_lazily(deciding: Vec<Expr>, equal: Vec<Expr>) -> Expr {
+    let (mut arms, mut equal) = (Vec::new(), equal.into_iter());
+    for test in deciding {
+        let is_equal = equal
+            .next()
+            .map(|it| Expr::Apply(Operation::IsTrue, vec![it]));
+        arms.extend(is_equal.map(|it| Expr::Apply(Operation::Not, vec![it])));
+        arms.push(test);
+    }
+    Expr::Apply(Operation::Case, arms)
 }

@@ -324,6 +324,10 @@ impl Resolver {
         self.names.vintage == types::Vintage::Restored
     }
 
+    pub fn cluster_version(&self) -> base::ClusterVersion {
+        self.names.cluster_version
+    }
+
     pub fn is_superuser(&self) -> bool {
         (self.names.catalog.rights(self.names.actor.current)).is_superuser()
     }

@@ -30,15 +30,7 @@ impl Scope<'_> {
                     Type::Json
                 };
                 let (base, object) = (self.bind(base)?, self.argument(name, object, ty)?);
-                let fields = self.populated(name, &base, &object)?;
-                let row = Expr::record(
-                    fields
-                        .into_iter()
-                        .map(|(value, column)| (column.field(), value)),
-                );
-                let is_null = Expr::Apply(Operation::IsNull, vec![object]);
-                let expr = Expr::Apply(Operation::Case, vec![is_null, base.expr, row]);
-                Ok(base.ty.map(|ty| Typed::new(expr, ty)))
+                self.populate_record(name, base, object).map(Some)
             }
             (Some([value]), _)
                 if Function::named(name).is_empty()
@@ -95,21 +87,70 @@ impl Scope<'_> {
         self.resolver.cast_named(schema, name).is_some_and(is_known)
     }
 
-    /// The fields of the composite value `base`, each replaced by its namesake in a JSON `object`.
-    pub fn populated(
+    /// The composite value `base`, with each field replaced by its namesake in a JSON `object`.
+    fn populate_record(&mut self, function: &str, mut base: Typed, object: Expr) -> Bound<Typed> {
+        base.expr = self.share(base.expr);
+        let object = self.share(object);
+        let fields = self.populated_fields(function, &base, &object)?;
+        let row = self.populated_row(&base, &fields);
+        let is_null = |value: &Expr| Expr::Apply(Operation::IsNull, vec![value.clone()]);
+        // The first arm sees to it that both arguments are evaluated, and in order.
+        let arms = vec![
+            Expr::Apply(Operation::And, vec![is_null(&base.expr), is_null(&object)]),
+            Expr::Constant(Value::Null),
+            is_null(&object),
+            base.expr,
+            row,
+        ];
+        let ty = base.ty.expect("it has fields");
+        Ok(Typed {
+            modifier: base.modifier.filter(|it| it.as_domain().is_some()),
+            ..Typed::new(Expr::Apply(Operation::Case, arms), ty)
+        })
+    }
+
+    /// The fields of one row of `json_populate_recordset`, which makes it of `base` and a JSON `object`.
+    pub fn populate_one_of_set(
         &mut self,
         function: &str,
         base: &Typed,
         object: &Expr,
     ) -> Bound<Vec<(Expr, ResultColumn)>> {
-        let is_repeatable = !self.has_effects(&base.expr) && !self.has_effects(object);
-        if base.ty == Some(Type::Record)
-            || !is_repeatable
-            || matches!(self.clause(), Clause::Stored(_))
-        {
-            let feature = format!(
-                "{function} in a definition, or of an anonymous record or a volatile value,"
-            );
+        if self.is_unrepeatable(&base.expr) {
+            let feature = format!("a volatile value as the first argument of {function}");
+            return Err(SqlError::unsupported(feature));
+        }
+        let mut fields = self.populated_fields(function, base, object)?;
+        if let row @ Expr::Apply(Operation::Guarded(..), _) = self.populated_row(base, &fields) {
+            let row = self.share_always(row);
+            self.inputs
+                .count_expressions(fields.len() * row.node_count())?;
+            for (place, (value, _)) in fields.iter_mut().enumerate() {
+                *value = Expr::Apply(Operation::Field(place), vec![row.clone()]);
+            }
+        }
+        Ok(fields)
+    }
+
+    /// A row of these fields, held to the checks of the domain of `base`, if it has one.
+    fn populated_row(&self, base: &Typed, fields: &[(Expr, ResultColumn)]) -> Expr {
+        let parts = fields
+            .iter()
+            .map(|(value, column)| (column.field(), value.clone()));
+        let ty = base.ty.expect("it has fields");
+        self.resolver
+            .constrain(Expr::record(parts), ty, base.modifier)
+    }
+
+    /// The fields of `base`, each replaced by its namesake in `object`. Both are copied for each field.
+    fn populated_fields(
+        &mut self,
+        function: &str,
+        base: &Typed,
+        object: &Expr,
+    ) -> Bound<Vec<(Expr, ResultColumn)>> {
+        if base.ty == Some(Type::Record) || matches!(self.clause(), Clause::Stored(_)) {
+            let feature = format!("{function} in a definition, or of an anonymous record,");
             return Err(SqlError::unsupported(feature));
         }
         // A body, like a whole row, makes do with whichever fields there are.

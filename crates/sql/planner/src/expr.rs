@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use base::effort::progress;
-use types::{Arithmetic, Comparison, Expr, Operation, Service, Type, Value};
+use types::{Arithmetic, Comparison, Expr, Operation, Service, Type, Value, Volatility};
 
 /// Names a column of a statement, wherever in a row it ends up. While a query is being planned, an
 /// `Expr::Column` holds one of these.
@@ -162,19 +162,30 @@ pub fn place_of(column: Id, layout: &[Id]) -> usize {
     place.expect("a node has the columns that were demanded of it")
 }
 
-/// Puts the definitions of columns in their places, unless the result would be too large.
+/// Puts the definitions of columns in their places, unless the result would be too large, or would
+/// copy a call that has effects.
 pub fn substitute<'a>(expr: &Expr, definition: impl Fn(Id) -> Option<&'a Expr>) -> Option<Expr> {
-    let mut growth = 0;
+    let (mut growth, mut copies_a_call) = (0, false);
     let result = rewrite(expr, &mut |part| {
         let &Expr::Column(column) = part else {
             return None;
         };
         let definition = definition(column).filter(|_| growth <= MAX_GROWTH)?;
         growth += size(definition) - 1;
+        copies_a_call |= definition.contains(&has_effects);
         Some(definition.clone())
     });
     let is_small = || growth <= MAX_GROWTH && result.depth() < Expr::MAX_DEPTH;
-    (growth == 0 || is_small()).then_some(result)
+    (!copies_a_call && (growth == 0 || is_small())).then_some(result)
+}
+
+/// Whether it is a volatile call, other than one that only reads a setting.
+pub fn has_effects(operation: Operation) -> bool {
+    match operation {
+        Operation::Service(Service::ChangingVariable) => false,
+        Operation::Service(service) => service.volatility() == Volatility::Volatile,
+        _ => false,
+    }
 }
 
 /// Puts the values of slots in their places.
@@ -223,6 +234,7 @@ pub fn never_fails(expr: &Expr) -> bool {
     use Operation::{And, Case, Coalesce, Compare, In, IsFalse, IsNull, IsTrue, Not, Or};
     !expr.contains(&|operation| match operation {
         And | Or | Not | IsNull | IsTrue | IsFalse | In | Compare(_) | Case | Coalesce => false,
+        Operation::RowIsNull | Operation::RowIsNotNull | Operation::Once(_) => false,
         Operation::Arithmetic(Add | Subtract | Multiply, Type::Numeric) => false,
         Operation::Service(service) => service != Service::TimeZone,
         Operation::Function(function, _) => function.name() != "date_trunc",

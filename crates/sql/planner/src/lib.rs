@@ -93,6 +93,15 @@ pub enum Root {
     Utility,
 }
 
+impl Root {
+    fn explained_if(self, is_explained: bool) -> Self {
+        match is_explained {
+            true => Self::Explain(self.into()),
+            false => self,
+        }
+    }
+}
+
 /// The statement's general plan.
 pub fn plan(statement: BoundStatement, catalog: &Rc<Catalog>) -> Planned<Plan> {
     let pattern = Tailor::pattern(&statement);
@@ -120,6 +129,7 @@ fn plan_with(
     };
     let mut planner = Planner::new(catalog, slots, uses);
     (planner.facts, planner.may_spread) = (facts, may_spread);
+    planner.is_in_routine = statement.is_in_routine;
     planner.unsuited_indexes = statement.unsuited_indexes;
     planner.plan_context.reentry.add(reentry);
     let foreseen = reentry.with_writes(&statement.work, &statement.nested, catalog);
@@ -146,10 +156,7 @@ fn plan_with(
     (written.iter()).try_for_each(|it| binder::indexed::check_upkeep(it, catalog))?;
     let named = statement.permit.needs().objects();
     let used = BTreeSet::from_iter(named.chain(written.iter().map(|table| table.oid)));
-    let root = match statement.is_explained {
-        true => Root::Explain(root.into()),
-        false => root,
-    };
+    let root = root.explained_if(statement.is_explained);
     let mut plan = Plan {
         description: Rc::new(statement.description),
         written,

@@ -7,12 +7,12 @@ use std::rc::Rc;
 use base::{HashMap, HashSet, TableId};
 use binder::algebra::{self, CommonTableBody, Nested, Relation, SubqueryKind};
 use catalog::{Catalog, Table};
-use types::{Expr, Operation, Service, SqlError, SqlState, Volatility};
+use types::{Expr, Operation, SqlError, SqlState, Volatility};
 
 use crate::build::{Demand, Estimate, Need};
-use crate::expr::Id;
+use crate::expr::{Id, has_effects};
 use crate::statistics::Facts;
-use crate::tree::Shaped;
+use crate::tree::{Repetition, Shaped, Tree};
 use crate::{Basis, Binding, Node, Operator, Planned, Uses, Write};
 
 /// How deep a query may be, as a tree to plan and as streams that pull from each other.
@@ -57,6 +57,7 @@ pub struct PlanContext {
 pub struct Subquery {
     pub kind: SubqueryKind,
     pub slots: Vec<usize>,
+    pub outer_slots: Vec<usize>,
     pub node: Node,
 }
 
@@ -80,6 +81,8 @@ pub struct Planner {
     pub(crate) may_spread: bool,
     /// Whether routines could tell how far a write in WITH has run ahead of its readers.
     pub(crate) steps_common_writes: bool,
+    /// See [`binder::BoundStatement::is_in_routine`].
+    pub(crate) is_in_routine: bool,
     /// One of the columns of each scan whose rows are locked or changed.
     pub(crate) locked_scans: BTreeSet<Id>,
     /// See [`binder::BoundStatement::unsuited_indexes`].
@@ -106,6 +109,7 @@ impl Planner {
             facts: Facts::default(),
             may_spread: false,
             steps_common_writes: false,
+            is_in_routine: false,
             plan_context: PlanContext::new(catalog),
             uses,
             locked_scans: BTreeSet::new(),
@@ -140,18 +144,19 @@ impl Planner {
     /// A node that gives the relation's rows.
     pub fn query(&mut self, relation: &Relation) -> Planned<Node> {
         let shaped = self.lower(relation)?;
-        self.node_for(&shaped)
+        self.node_for(shaped)
     }
 
     /// The same, if its first column is of the rows that a write is to change.
     pub(crate) fn rows_to_change(&mut self, relation: &Relation) -> Planned<Node> {
         let shaped = self.lower(relation)?;
         self.locked_scans.insert(shaped.columns[0]);
-        self.node_for(&shaped)
+        self.node_for(shaped)
     }
 
-    fn node_for(&mut self, shaped: &Shaped) -> Planned<Node> {
-        let node = self.whole(shaped).node;
+    fn node_for(&mut self, shaped: Shaped) -> Planned<Node> {
+        let shaped = self.with_ties_broken(shaped, Repetition::Never);
+        let node = self.whole(&shaped).node;
         self.plan_context.check_depth(&node)?;
         Ok(node)
     }
@@ -167,6 +172,11 @@ impl Planner {
         let (body, estimate) = match table.body {
             CommonTableBody::Query(relation) => {
                 let shaped = self.lower(&relation)?;
+                let mut shaped = self.with_ties_broken(shaped, Repetition::given(&table.slots));
+                if !table.slots.is_empty() {
+                    // Its readers cannot sort by its tables' keys, and may choose by its order.
+                    self.fix_order(&mut shaped.tree, &[]);
+                }
                 let built = self.whole(&shaped);
                 (CommonBody::Query(built.node), built.estimate)
             }
@@ -182,7 +192,13 @@ impl Planner {
     }
 
     fn plan_subquery(&mut self, subquery: &algebra::Subquery) -> Planned<()> {
-        let shaped = self.lower(&subquery.relation)?;
+        let mut shaped = self.lower(&subquery.relation)?;
+        if subquery.kind == SubqueryKind::Exists
+            && let Tree::Limit(limit) = Rc::make_mut(&mut shaped.tree)
+        {
+            limit.shows_rows = false;
+        }
+        let shaped = self.with_ties_broken(shaped, Repetition::given(&subquery.slots));
         let one = || Demand {
             need: Need::one(),
             ..Demand::default()
@@ -195,6 +211,7 @@ impl Planner {
         self.plan_context.subqueries.push(Subquery {
             kind: subquery.kind.clone(),
             slots: subquery.slots.clone(),
+            outer_slots: subquery.outer_slots.clone(),
             node: built.node,
         });
         Ok(())
@@ -279,10 +296,8 @@ impl Planner {
     /// Whether the expression must be evaluated even if nothing reads its value.
     pub(crate) fn must_run(&self, expr: &Expr) -> bool {
         expr.contains(&|operation| match operation {
-            Operation::Service(Service::ChangingVariable) => false,
-            Operation::Service(service) => service.volatility() == Volatility::Volatile,
             Operation::Subquery(index) => self.subqueries[index].has_effects,
-            _ => false,
+            other => has_effects(other),
         })
     }
 

@@ -173,7 +173,7 @@ fn is_at_hand(expr: &Expr) -> bool {
         Operation::Service(
             Database | Now | Random | RandomUuid | RowKey | SessionUser | TimeZone | User,
         ) => false,
-        Operation::Service(_) | Operation::Subquery(_) => true,
+        Operation::Service(_) | Operation::Subquery(_) | Operation::Once(_) => true,
         _ => false,
     };
     expr.size_bytes() <= MAX_EXPRESSION_BYTES && !expr.contains(&is_remote)
@@ -189,7 +189,7 @@ fn is_at_hand_once_drawn(expr: &Expr) -> bool {
         Operation::Service(Service::NextValue) => {
             operands.iter().all(|it| matches!(it, Expr::Constant(_)))
         }
-        Operation::Service(_) | Operation::Subquery(_) => is_at_hand(expr),
+        Operation::Service(_) | Operation::Subquery(_) | Operation::Once(_) => is_at_hand(expr),
         _ => operands.iter().all(is_at_hand_once_drawn),
     }
 }

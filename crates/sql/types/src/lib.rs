@@ -58,7 +58,7 @@ pub use constraints::{Check, Constraints, NotNull};
 pub use effort::{Held, check_sendable};
 pub use error::{Provenance, Report, SqlError, SqlState};
 pub use expr::{
-    Advice, Advisory, Arithmetic, Columns, Comparison, Expr, Guarded, Inquiry, Operation,
+    Advice, Advisory, Arithmetic, Columns, Comparison, Expr, Guarded, Inquiry, OnceId, Operation,
     Replication, RoutineCall, Service, Sharing, Statistic, Test, Volatility,
 };
 pub use float::Float;

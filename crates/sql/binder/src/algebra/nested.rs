@@ -22,6 +22,9 @@ pub struct Subquery {
     pub slots: Vec<usize>,
     /// Whether it calls a volatile function or locks rows, so that two runs may differ from one.
     pub has_effects: bool,
+    /// If it has effects, and reads only values from beyond the query around it: the slots in which
+    /// that query has those. It then runs once each time they are filled, and not for each row.
+    pub outer_slots: Vec<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -184,7 +184,7 @@ impl Scope<'_> {
         let objects = self.record_source(&Expression::Call(listing))?;
         Ok(Some((
             objects,
-            unsourced(self.populated(name, &base, &Expr::Column(source))?),
+            unsourced(self.populate_one_of_set(name, &base, &Expr::Column(source))?),
         )))
     }
 

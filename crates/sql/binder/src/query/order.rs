@@ -159,13 +159,19 @@ impl Scope<'_> {
 
 impl Finish {
     /// Computes `outputs` from `input`, and keeps the first `width`.
-    pub fn stack(self, input: Relation, outputs: Vec<Expr>, width: usize) -> Bound<Relation> {
+    pub fn stack(
+        self,
+        input: Relation,
+        outputs: Vec<Expr>,
+        width: usize,
+        has_effects: impl Fn(&Expr) -> bool,
+    ) -> Bound<Relation> {
         let sorts_sets = (self.order.iter()).any(|key| holds_set(&outputs[key.column]));
         let is_costly = |part: &Expr| matches!(part, Expr::Apply(Operation::Subquery(_), _));
         let should_wait = |it: &Expr| holds_set(it) || is_volatile(it) || contains(it, &is_costly);
         let can_wait = self.may_sort_first && !sorts_sets;
         if self.lock.is_some() || (can_wait && outputs.iter().any(should_wait)) {
-            self.outputs_last(input, outputs, width)
+            self.outputs_last(input, outputs, width, has_effects)
         } else {
             self.outputs_first(input, outputs, width)
         }
@@ -200,13 +206,14 @@ impl Finish {
         input: Relation,
         mut outputs: Vec<Expr>,
         width: usize,
+        has_effects: impl Fn(&Expr) -> bool,
     ) -> Bound<Relation> {
         let mut row = columns_of(&input);
         let mut on = Vec::new();
         for key in &mut self.order {
             let is_distinct = (self.distinct.iter().flatten()).any(|&it| it == key.column);
             let output = &mut outputs[key.column];
-            key.column = match is_volatile(output) {
+            key.column = match has_effects(output) {
                 true => {
                     row.push(output.clone());
                     row.len() - 1
@@ -215,7 +222,7 @@ impl Finish {
             };
             on.extend(is_distinct.then_some(key.column));
             // Above a lock an output is computed from the locked row, unless that would repeat its effects.
-            if self.lock.is_none() || is_volatile(output) {
+            if self.lock.is_none() || has_effects(output) {
                 *output = Expr::Column(key.column);
             }
         }
@@ -230,7 +237,7 @@ impl Finish {
         }
         let relation = expand_sets(relation, &mut outputs)?;
         // The rows that OFFSET passes over have their effects too.
-        if self.offset.is_some() && !self.with_ties && outputs.iter().any(is_volatile) {
+        if self.offset.is_some() && !self.with_ties && outputs.iter().any(has_effects) {
             return Ok(self.limit(relation.project(outputs)));
         }
         Ok(self.limit(relation).project(outputs))

@@ -59,7 +59,7 @@ impl Scope<'_> {
         let unknowns = outputs.unknowns.iter().map(unknown).collect();
         let relation = self.stack_windows(relation, &mut outputs.exprs)?;
         let Outputs { exprs, columns, .. } = outputs;
-        let relation = finish.stack(relation, exprs, columns.len())?;
+        let relation = finish.stack(relation, exprs, columns.len(), |it| self.has_effects(it))?;
         let query = Query { relation, columns };
         Ok(Unsettled { query, unknowns })
     }

@@ -51,6 +51,7 @@ impl Scope<'_> {
             callee => callee,
         };
         self.inputs.has_steady_variables |= callee == Operation::Service(Service::Variable);
+        self.note_call(callee);
         let mut result = Typed::new(Expr::Apply(callee, operands), signature.returns);
         // `pg_current_xact_id()` has the operation of `txid_current()`, which gives a bigint.
         if (callee, signature.returns)

@@ -43,7 +43,8 @@ impl Scope<'_> {
         let (query, captures) = self.correlated(query)?;
         let mut row = self.record(query.values(0).into_iter().zip(query.columns).collect());
         let relation = query.relation.project(vec![row.expr]);
-        row.expr = self.call_subquery(SubqueryKind::Scalar, relation, captures, Vec::new())?;
+        let call = self.call_subquery(SubqueryKind::Scalar, relation, captures, Vec::new())?;
+        row.expr = self.share(call);
         let fields = self.fields(&row)?.into_iter().flatten();
         Ok(fields.map(|(value, _)| value).collect())
     }
@@ -172,6 +173,12 @@ impl Scope<'_> {
         let has_effects = self.relation_has_effects(&mut relation);
         let captures = captures.into_iter().map(|it| (it.slot, it.value));
         let (slots, mut operands): (Vec<_>, Vec<_>) = captures.unzip();
+        let outer_slot = |value: &Expr| match value {
+            Expr::Parameter(slot) if has_effects => Some(*slot),
+            _ => None,
+        };
+        let outer_slots: Option<_> = operands.iter().map(outer_slot).collect();
+        operands.iter().for_each(|it| self.note_calls_in(it));
         operands.extend(subject);
         let call = Operation::Subquery(self.nested.subqueries.len());
         self.nested.subqueries.push(Subquery {
@@ -179,7 +186,9 @@ impl Scope<'_> {
             relation,
             slots,
             has_effects,
+            outer_slots: outer_slots.unwrap_or_default(),
         });
+        self.note_call(call);
         Ok(Expr::Apply(call, operands))
     }
 }

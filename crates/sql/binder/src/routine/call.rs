@@ -122,7 +122,9 @@ impl Scope<'_> {
             is_volatile: routine.is_volatile(),
             collation: applied.collation,
         };
-        let expr = Expr::Apply(Operation::Service(Service::Routine(call)), applied.operands);
+        let callee = Operation::Service(Service::Routine(call));
+        self.note_call(callee);
+        let expr = Expr::Apply(callee, applied.operands);
         let modifier = if routine.returns_outputs() {
             self.record_modifier(applied.outputs)
         } else {
@@ -321,6 +323,7 @@ impl Scope<'_> {
             Some((default, None)) => Typed::unknown(default.clone()),
             None => unreachable!("the reading has been found to fit"),
         };
+        self.note_calls_in(&value.expr);
         let mut value = self.convert(value, ty)?;
         if domain.is_some() {
             value = self.fit_argument(Typed::new(value, ty), parameter, (ty, domain))?;

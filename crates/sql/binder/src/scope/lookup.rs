@@ -251,6 +251,7 @@ impl Scope<'_> {
         self.levels[depth].references += 1;
         self.views.note_read(column.source);
         self.need_column(&column.description);
+        self.note_calls_in(&column.value);
         let value = self.carry(depth, column.value);
         Ok((column.description.typed(value), column.description))
     }

@@ -124,6 +124,9 @@ pub struct Scope<'a> {
     pub choices: Option<Box<crate::explicit::Choices>>,
     /// Whether it marks each argument that a call leaves out as [`Omitted`](types::Operation::Omitted).
     pub marks_omissions: bool,
+    /// How many unrepeatable calls the innermost expression being bound has so far, counting those
+    /// of its operands. See [`crate::once`].
+    pub written_calls: usize,
     pub needs: Needs,
     pub mentions: RefCell<BTreeSet<catalog::Oid>>,
     /// The array of each enum's labels, which all expressions that need it share.
@@ -154,6 +157,7 @@ impl<'a> Scope<'a> {
             looked_up_by: None,
             choices: None,
             marks_omissions: false,
+            written_calls: 0,
             needs: Needs::default(),
             mentions: RefCell::default(),
             enum_labels: RefCell::default(),

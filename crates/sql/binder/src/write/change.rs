@@ -11,7 +11,15 @@ use crate::Bound;
 use crate::algebra::Relation;
 use crate::coerce::fit;
 use crate::query::contains;
-use crate::scope::{Clause, Scope, syntax_error};
+use crate::scope::{Clause, Scope, Typed, syntax_error};
+
+/// What SET gives to one column.
+enum NewValue<'e> {
+    /// It is bound once its column is known, which gives `DEFAULT` and `ROW(..)` their meaning.
+    Written(&'e Expression),
+    /// One field of a subquery's row or of a `*`.
+    Bound(Typed),
+}
 
 impl Scope<'_> {
     pub fn update(&mut self, update: &ast::Update) -> Bound<Described> {
@@ -60,19 +68,7 @@ impl Scope<'_> {
         for item in written {
             match item {
                 ast::Assignment::Column(name, value) => {
-                    let position = unassigned(subject, name, &assignments)?;
-                    let column = &table.columns[position];
-                    // A view has no defaults of its own, and only an insert falls back on its table's.
-                    let value = match value {
-                        Expression::Default if subject.is_view() => {
-                            &Expression::Literal(ast::Literal::Null)
-                        }
-                        written => written,
-                    };
-                    if *value != Expression::Default {
-                        check_updatable(column)?;
-                    }
-                    assignments.push(assignment(table, position, self.assigned(value, column)?));
+                    self.set_column(subject, name, NewValue::Written(value), &mut assignments)?;
                 }
                 ast::Assignment::Element(name, subscripts, part) => {
                     // Assignments to elements of one column build on one another.
@@ -94,17 +90,12 @@ impl Scope<'_> {
                     ));
                 }
                 ast::Assignment::Row(names, query) => {
-                    let values = self.row_subquery(query)?;
-                    if values.len() != names.len() {
-                        let message = "number of columns does not match number of values";
-                        return Err(syntax_error(message));
-                    }
-                    for (name, value) in names.iter().zip(values) {
-                        let position = unassigned(subject, name, &assignments)?;
-                        let column = &table.columns[position];
-                        check_updatable(column)?;
-                        assignments.push(assignment(table, position, self.assign(value, column)?));
-                    }
+                    let values = self.row_subquery(query)?.into_iter().map(NewValue::Bound);
+                    self.set_columns(subject, names, values.collect(), &mut assignments)?;
+                }
+                ast::Assignment::StarredRow(names, written) => {
+                    let values = self.with_stars_expanded(written)?;
+                    self.set_columns(subject, names, values, &mut assignments)?;
                 }
             }
         }
@@ -115,6 +106,62 @@ impl Scope<'_> {
         let assigned = Vec::from_iter(assignments.iter().map(|it| it.column));
         self.need_on(subject, Privileges::UPDATE, &assigned);
         Ok(assignments)
+    }
+
+    fn with_stars_expanded<'e>(&mut self, written: &'e [Expression]) -> Bound<Vec<NewValue<'e>>> {
+        let mut values = Vec::new();
+        for value in written {
+            if value.is_star() {
+                let fields = self.row_values(std::slice::from_ref(value))?;
+                values.extend(fields.into_iter().map(NewValue::Bound));
+            } else {
+                values.push(NewValue::Written(value));
+            }
+        }
+        Ok(values)
+    }
+
+    fn set_columns(
+        &mut self,
+        subject: &Subject,
+        names: &[String],
+        values: Vec<NewValue<'_>>,
+        assignments: &mut Vec<Assignment>,
+    ) -> Bound<()> {
+        if values.len() != names.len() {
+            return Err(syntax_error(
+                "number of columns does not match number of values",
+            ));
+        }
+        let mut pairs = names.iter().zip(values);
+        pairs.try_for_each(|(name, value)| self.set_column(subject, name, value, assignments))
+    }
+
+    fn set_column(
+        &mut self,
+        subject: &Subject,
+        name: &str,
+        value: NewValue<'_>,
+        assignments: &mut Vec<Assignment>,
+    ) -> Bound<()> {
+        let position = unassigned(subject, name, assignments)?;
+        let column = &subject.table.columns[position];
+        // A view has no defaults of its own, and only an insert falls back on its table's.
+        let value = match value {
+            NewValue::Written(Expression::Default) if subject.is_view() => {
+                NewValue::Written(&Expression::Literal(ast::Literal::Null))
+            }
+            other => other,
+        };
+        if !matches!(value, NewValue::Written(Expression::Default)) {
+            check_updatable(column)?;
+        }
+        let value = match value {
+            NewValue::Written(written) => self.assigned(written, column)?,
+            NewValue::Bound(typed) => self.assign(typed, column)?,
+        };
+        assignments.push(assignment(&subject.table, position, value));
+        Ok(())
     }
 }
 

@@ -89,9 +89,7 @@ impl Scope<'_> {
         &mut self,
         rows: &'r [Vec<Expression>],
     ) -> Bound<Cow<'r, [Vec<Expression>]>> {
-        let spreads =
-            |it: &Expression| matches!(it, Expression::WholeRow(..) | Expression::Field(_, None));
-        if !rows.iter().flatten().any(spreads) {
+        if !rows.iter().flatten().any(Expression::is_star) {
             return Ok(rows.into());
         }
         self.enter(Clause::Plain("VALUES"));

@@ -11,7 +11,7 @@ use std::mem;
 
 use base::HashSet;
 use planner::Binding;
-use types::{Columns, Expr, Held, Operation, Service, SqlError, Value, Volatility};
+use types::{Columns, Expr, Held, OnceId, Operation, Service, SqlError, Value, Volatility};
 
 use super::memory::MemoryReservation;
 use super::services::oid_named;
@@ -29,7 +29,11 @@ struct Progress {
 impl Progress {
     fn reserve_in(&mut self, reservation: &mut MemoryReservation) {
         reservation.add(&self.values);
-        reservation.add(&self.calls.get_mut().answers);
+        let calls = self.calls.get_mut();
+        reservation.add(&calls.answers);
+        for shared in &calls.shared {
+            reservation.add_value(&shared.value);
+        }
     }
 }
 
@@ -40,9 +44,15 @@ struct Calls {
     /// How many of those this replay has used.
     replayed: usize,
     suspended: Option<(Operation, Row)>,
-    /// What the subqueries with effects have given this row, in any of its expressions. The binder
-    /// repeats a call for each column that it takes from it, as in `SET (a, b) = (SELECT ..)`.
-    once: Vec<(usize, Value)>,
+    /// What each [`Operation::Once`] has given this row, in any of its expressions.
+    shared: Vec<SharedValue>,
+}
+
+struct SharedValue {
+    id: u32,
+    /// Two copies of one view have the same ids, and differ only in the columns that they read.
+    operand: Expr,
+    value: Value,
 }
 
 struct Replay<'a, 'c, R: ?Sized> {
@@ -64,11 +74,6 @@ impl<R: Columns + ?Sized> Columns for Replay<'_, '_, R> {
                     (self.cx.run.fetcher).note(service, &self.cx.session_state.variables);
                     self.cx.services().answer(service, operands)?
                 }
-                Operation::Subquery(index)
-                    if let Some((_, known)) = calls.once.iter().find(|it| it.0 == index) =>
-                {
-                    Some(known.clone())
-                }
                 Operation::Subquery(index) => self.cx.recall_subquery(index, operands)?,
                 _ => return Err(SqlError::internal("only a call can be asked for")),
             };
@@ -80,6 +85,30 @@ impl<R: Columns + ?Sized> Columns for Replay<'_, '_, R> {
         }
         calls.replayed += 1;
         Ok(calls.answers[calls.replayed - 1].clone())
+    }
+
+    fn once(
+        &self,
+        OnceId(id): OnceId,
+        operand: &Expr,
+        evaluate: &dyn Fn() -> Result<Value, SqlError>,
+    ) -> Result<Value, SqlError> {
+        let is_copy = |it: &&SharedValue| it.id == id && it.operand == *operand;
+        if let Some(known) = self.calls.borrow().shared.iter().find(is_copy) {
+            return Ok(known.value.clone());
+        }
+        let earlier_calls = self.calls.borrow().replayed;
+        let value = evaluate()?;
+        let calls = &mut *self.calls.borrow_mut();
+        // Later replays will not enter the operand, and so will not ask for its answers.
+        calls.answers.truncate(earlier_calls);
+        calls.replayed = earlier_calls;
+        calls.shared.push(SharedValue {
+            id,
+            operand: operand.clone(),
+            value: value.clone(),
+        });
+        Ok(value)
     }
 }
 
@@ -221,13 +250,7 @@ impl Context<'_> {
                 };
                 assert_eq!(answers.len(), places.len(), "each call gets one answer");
                 for (place, answer) in places.into_iter().zip(answers) {
-                    let calls = progress[place].calls.get_mut();
-                    if let Operation::Subquery(index) = operation
-                        && self.has_effects_each_time(index)
-                    {
-                        calls.once.push((index, answer.clone()));
-                    }
-                    calls.answers.push(answer);
+                    progress[place].calls.get_mut().answers.push(answer);
                 }
             }
         }

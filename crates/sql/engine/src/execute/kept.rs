@@ -36,7 +36,7 @@ impl Spools {
 
 #[derive(Default)]
 pub struct Kept {
-    /// Of the subqueries that are not correlated.
+    /// Of the subqueries that are not correlated, or not with the query directly around them.
     answers: Shared<usize, OnceCell<Rc<Answer>>>,
     /// By common table.
     spools: RefCell<HashMap<usize, Spools>>,
@@ -66,6 +66,10 @@ pub struct Kept {
 impl Kept {
     pub fn answer(&self, subquery: usize) -> Rc<OnceCell<Rc<Answer>>> {
         (self.answers.borrow_mut().entry(subquery).or_default()).clone()
+    }
+
+    pub fn forget_answer(&self, subquery: usize) {
+        self.answers.borrow_mut().remove(&subquery);
     }
 
     /// Has subqueries and common tables evaluated afresh.

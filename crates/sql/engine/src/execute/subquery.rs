@@ -1,7 +1,8 @@
 //! Answers the subqueries in expressions.
 //!
 //! A correlated one is run for each distinct list of arguments in a batch. Any other is run once,
-//! when it is first needed, and its answer is kept.
+//! when it is first needed, and its answer is kept. So is one with effects whose arguments are the same
+//! for all the rows of the query around it, until that query moves on to another outer row.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -15,7 +16,7 @@ use super::evaluate::with_slots;
 use super::gather::Repeats;
 use super::memory::MemoryReservation;
 use super::stream::Pair;
-use super::{Context, Row, Stream};
+use super::{Context, Parameters, Row, Stream};
 use crate::Failure;
 
 /// What is needed of a subquery's rows.
@@ -60,9 +61,10 @@ impl Context<'_> {
         let subject_of = |operands: &mut Row| operands.split_off(subquery.slots.len());
         let subjects: Vec<Row> = calls.iter_mut().map(subject_of).collect();
         let answer = |arguments| Box::pin(self.answer(subquery, arguments));
-        let answers = if subquery.slots.is_empty() {
-            let kept = self.run.kept.answer(index);
-            vec![kept.get_or_try_init(|| answer(Row::new())).await?.clone(); calls.len()]
+        let answers = if subquery.slots.is_empty() || !subquery.outer_slots.is_empty() {
+            let (kept, count) = (self.run.kept.answer(index), calls.len());
+            let first = || answer(calls.swap_remove(0));
+            vec![kept.get_or_try_init(first).await?.clone(); count]
         } else {
             let reservation = RefCell::new(MemoryReservation::default());
             let counted = |arguments| async {
@@ -82,9 +84,25 @@ impl Context<'_> {
         Ok(values)
     }
 
+    /// The parameters with which a correlated query runs for one outer row, whose values fill `slots`.
+    /// Forgets the answers that were kept for the row before.
+    pub(super) fn for_outer_row(
+        &self,
+        parameters: &Parameters,
+        slots: impl Iterator<Item = usize> + Clone,
+        values: Row,
+    ) -> Parameters {
+        for (index, subquery) in self.run.plan_context.subqueries.iter().enumerate() {
+            if (subquery.outer_slots.iter()).any(|read| slots.clone().any(|it| it == *read)) {
+                self.run.kept.forget_answer(index);
+            }
+        }
+        with_slots(parameters, slots, values)
+    }
+
     async fn answer(&self, subquery: &Subquery, arguments: Row) -> Result<Rc<Answer>, Failure> {
         let slots = subquery.slots.iter().copied();
-        let parameters = with_slots(&self.run.parameters, slots, arguments);
+        let parameters = self.for_outer_row(&self.run.parameters, slots, arguments);
         let mut stream = Stream::open(&subquery.node, &parameters);
         Ok(Rc::new(match subquery.kind {
             SubqueryKind::Exists => {

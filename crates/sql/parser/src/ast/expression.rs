@@ -48,6 +48,13 @@ pub enum Expression {
     Least(Vec<Expression>),
 }
 
+impl Expression {
+    /// Whether it is `table.*` or `(record).*`, which in a list of values stands for several.
+    pub fn is_star(&self) -> bool {
+        matches!(self, Self::WholeRow(..) | Self::Field(_, None))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Literal {
     Null,

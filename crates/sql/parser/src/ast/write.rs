@@ -68,6 +68,8 @@ pub enum Assignment {
     Element(String, Vec<Subscript>, Expression),
     /// `(a, b) = (SELECT ..)`.
     Row(Vec<String>, Box<Query>),
+    /// `(a, b) = ROW(..)` with a `*` among its values, which only the binder can count.
+    StarredRow(Vec<String>, Vec<Expression>),
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -224,14 +224,19 @@ fn assign_row(columns: Vec<String>, source: NodeEnum) -> Parsed<Vec<Assignment>>
             let query = Box::new(required_query(link.subselect)?);
             Ok(vec![Assignment::Row(columns, query)])
         }
-        NodeEnum::RowExpr(row) if row.args.len() == columns.len() => {
-            let pairs = columns.into_iter().zip(node::each(row.args, expression)?);
+        NodeEnum::RowExpr(row) => {
+            let values = node::each(row.args, expression)?;
+            if values.iter().any(Expression::is_star) {
+                return Ok(vec![Assignment::StarredRow(columns, values)]);
+            }
+            if values.len() != columns.len() {
+                return Err(syntax_error(
+                    "number of columns does not match number of values",
+                ));
+            }
             let assignment = |(column, value)| Assignment::Column(column, value);
-            Ok(pairs.map(assignment).collect())
+            Ok(columns.into_iter().zip(values).map(assignment).collect())
         }
-        NodeEnum::RowExpr(_) => Err(syntax_error(
-            "number of columns does not match number of values",
-        )),
         _ => Err(SqlError::new(
             SqlState::FEATURE_NOT_SUPPORTED,
             "source for a multiple-column UPDATE item must be a sub-SELECT or ROW() expression",

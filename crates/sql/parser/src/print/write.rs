@@ -175,6 +175,10 @@ impl Printer<'_> {
                 it.target_columns(table, names).put("= ");
                 it.enclosed_query(query)
             }
+            Assignment::StarredRow(names, values) => {
+                it.target_columns(table, names).put("= ROW(");
+                it.expressions(values).put(")")
+            }
         })
     }
 

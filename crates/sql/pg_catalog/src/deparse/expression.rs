@@ -153,6 +153,7 @@ impl Printer<'_> {
             (Or, _) => self.infix("OR", Shape::Or, operands, |_| ty),
             (Not, [operand]) => self.negation(operand),
             (IsNull | IsTrue | IsFalse, [operand]) => self.test(operand, operation, false),
+            (RowIsNull | RowIsNotNull, [row]) => self.test(row, operation, false),
             (IsDistinctFrom | NullIf, [a, b]) if self.compares_hidden_citext(operands, ty) => {
                 self.through_arrays(operation, a, b)
             }
@@ -369,6 +370,8 @@ impl Printer<'_> {
         let (word, is_negated) = match test {
             Operation::IsTrue => ("TRUE", is_negated),
             Operation::IsFalse => ("FALSE", is_negated),
+            Operation::RowIsNull => ("NULL", false),
+            Operation::RowIsNotNull => ("NULL", true),
             _ if self.is_row(operand) => ("DISTINCT FROM NULL", !is_negated),
             _ => ("NULL", is_negated),
         };

@@ -346,10 +346,7 @@ impl Planner {
             window.first..window.first + window.calls.len(),
             window.calls.clone(),
         );
-        let by = |&id: &Id| Ordered::as_stored(Expr::Column(id), Direction::Ascending);
-        below.order = (window.partition.iter().map(by))
-            .chain(window.order.clone())
-            .collect();
+        below.order = window.input_order();
         below.columns.retain(|id| !added.contains(id));
         below
             .columns

@@ -80,7 +80,7 @@ impl Planner {
     }
 
     /// For a reader that cannot say how many it needs, sorts each run of ties as it is reached.
-    fn sort_ties(
+    pub(super) fn sort_ties(
         &self,
         input: Built,
         order: &[Ordered],

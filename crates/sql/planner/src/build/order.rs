@@ -8,8 +8,8 @@ use types::{Comparison, Expr};
 use super::graph::Graph;
 use super::step::Step;
 use super::{Built, Demand, Estimate, Need, cheapest};
-use crate::expr::{Ids, columns_of, compare, equal_sides, reads_only};
-use crate::tree::{Member, Region, Shaped, Tree};
+use crate::expr::{Id, Ids, columns_of, compare, equal_sides, reads_only};
+use crate::tree::{Member, Ordered, Region, Shaped, Tree};
 use crate::{JoinKind, Planner};
 
 /// Once a statement's planning has weighed this many alternatives, it takes the first that it finds.
@@ -56,13 +56,19 @@ impl Planner {
             )
         } else {
             self.facts.note_choice();
-            let mut graph = Graph::new(region.members.clone(), conditions.clone());
             let in_order = self.members_in_order(region);
-            graph.keep_in_order(&in_order);
-            let starts = (0..graph.members.len())
-                .filter(|&it| graph.may_start(it))
-                .collect();
-            let mut choices = vec![self.search(graph, starts, &demand)];
+            let search = |planner: &mut Self, demand: &Demand| {
+                let mut graph = Graph::new(region.members.clone(), conditions.clone());
+                graph.keep_in_order(&in_order);
+                let starts = (0..graph.members.len()).filter(|&it| graph.may_start(it));
+                let starts = starts.collect();
+                planner.search(graph, starts, demand)
+            };
+            let mut choices = vec![search(self, &demand)];
+            if let Some(leading) = in_order_of_one_member(region, &demand) {
+                let built = search(self, &leading);
+                choices.extend(self.sort_ties(built, &demand.order, leading.order.len(), 1.0));
+            }
             for place in (0..region.members.len()).filter(|_| in_order.len() < 2) {
                 if let Some(graph) = self.led_by_semi_join(region, place, &conditions) {
                     choices.push(self.search(graph, vec![place], &demand));
@@ -156,6 +162,25 @@ impl Planner {
             false => self.sort(built, &demand.order, &demand.need),
         }
     }
+}
+
+/// For the first few rows in an order that begins with the key of one table, and goes on to other
+/// members: the same rows in that table's order alone. Only each row's partners are then left to sort.
+fn in_order_of_one_member(region: &Region, demand: &Demand) -> Option<Demand> {
+    let first = columns_of([&demand.order.first()?.by]);
+    let mut members = region.members.iter().map(|it| &it.shaped);
+    let member = members.find(|it| it.columns.iter().any(|id| first.contains(id)))?;
+    let is_its = |it: &&Ordered| reads_only(&it.by, &|id| member.columns.contains(&id));
+    let order = Vec::from_iter(demand.order.iter().take_while(is_its).cloned());
+    let is_sorted_by = |&id: &Id| order.iter().any(|it| it.by == Expr::Column(id));
+    let suits = demand.need != Need::All
+        && order.len() < demand.order.len()
+        && member.tree.only_scan()?.key().iter().all(is_sorted_by);
+    suits.then(|| Demand {
+        order,
+        need: demand.need.loosened(),
+        ..Demand::of_columns(demand.columns_read())
+    })
 }
 
 impl Search<'_> {

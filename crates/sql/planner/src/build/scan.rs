@@ -14,7 +14,7 @@ use crate::access::{KeyColumn, MAX_SPLITS};
 use crate::expr::{
     Id, all_of, columns_of, conjuncts, disjuncts, fill_slots, fixed_column, place, suits_any_row,
 };
-use crate::tree::{Ordered, Scan, Shaped, Tree};
+use crate::tree::{Ordered, Repetition, Scan, Shaped, Tree};
 use crate::{Access, Binding, Choice, Fetch, Node, Planner, Purpose, Read};
 
 /// An OR with more arms than this is not read arm by arm.
@@ -138,9 +138,11 @@ impl Planner {
         for arm in arms {
             let conditions = conjuncts(arm).into_iter().chain(&task.guards).cloned();
             let joined = self.filtered(all.clone(), conditions.collect());
+            // The scan itself may be run again.
+            let joined = self.with_ties_broken(joined.ok()?, Repetition::Correlated);
             sides.push(self.whole(&Shaped {
                 columns: key.clone(),
-                ..joined.ok()?
+                ..joined
             }));
         }
         let keys = self.concatenate(sides, key.clone());
@@ -416,7 +418,7 @@ impl Task<'_> {
 }
 
 impl Scan {
-    pub(super) fn key(&self) -> Vec<Id> {
+    pub(crate) fn key(&self) -> Vec<Id> {
         self.table.key.iter().map(|it| self.first + it).collect()
     }
 }

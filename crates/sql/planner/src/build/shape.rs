@@ -203,7 +203,7 @@ pub(super) fn sort_keys(order: &[Ordered], layout: &[Id]) -> Vec<SortKey> {
 }
 
 impl Ordered {
-    pub(super) fn at(&self, column: usize) -> SortKey {
+    pub(crate) fn at(&self, column: usize) -> SortKey {
         SortKey {
             column,
             direction: self.direction,

@@ -59,9 +59,16 @@ impl Search<'_> {
         (member, conditions): (usize, &Conditions),
         (so_far, is_sorted): (Estimate, bool),
     ) -> Vec<Step> {
-        let Member { kind, bindings, .. } = &self.graph.members[member];
+        let Member {
+            kind,
+            bindings,
+            shaped,
+            ..
+        } = &self.graph.members[member];
         let (kind, is_lateral, linking) = (*kind, !bindings.is_empty(), &conditions.linking);
-        let may_look_up = is_lateral || !linking.is_empty() && planner.effort <= 2 * MAX_EFFORT;
+        // Each lookup would run the whole query under a LIMIT again, and it might keep other rows.
+        let may_look_up = is_lateral
+            || !linking.is_empty() && planner.effort <= 2 * MAX_EFFORT && !shaped.tree.has_limit();
         let lookup = may_look_up.then(|| self.lookup(planner, joined, member, conditions));
         let lookup = lookup.filter(|it| is_lateral || !it.rows.node.has_effects);
         let whole = (!is_lateral).then(|| Whole {

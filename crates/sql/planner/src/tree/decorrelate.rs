@@ -40,6 +40,12 @@ impl Planner {
             Expr::Apply(Operation::Subquery(index), ref arguments) => {
                 Ok(self.joined(index, arguments, members)?.unwrap_or(expr))
             }
+            // A column of a join is evaluated once already.
+            Expr::Apply(Operation::Once(_), ref shared)
+                if let [Expr::Apply(Operation::Subquery(index), arguments)] = &shared[..] =>
+            {
+                Ok(self.joined(*index, arguments, members)?.unwrap_or(expr))
+            }
             // A later arm of an OR or of a CASE may be there to keep its subquery from running.
             Expr::Apply(operation, operands)
                 if operation.is_strict()

@@ -315,6 +315,7 @@ impl Planner {
                 input,
                 partition: shaped.ids(&window.partition),
                 order: shaped.order(&window.order),
+                tie_breakers: Vec::new(),
                 calls,
                 first,
             })
@@ -323,12 +324,14 @@ impl Planner {
 
     fn lower_limit(&mut self, limit: &algebra::Limit) -> Planned<Shaped> {
         let shaped = self.lower(&limit.input)?;
+        let varies = |&id: &Id| definition_in(&shaped.tree, id).is_none_or(Expr::reads_columns);
         Ok(shaped.under(&[], |input| {
             Tree::Limit(Limit {
                 input,
                 offset: limit.offset.clone(),
                 count: limit.count.clone(),
                 ties: limit.ties.as_ref().map(|ties| shaped.ids(ties)),
+                shows_rows: shaped.columns.iter().any(varies),
             })
         }))
     }

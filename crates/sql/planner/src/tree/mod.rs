@@ -6,7 +6,10 @@
 mod decorrelate;
 mod lower;
 mod pull_up;
+mod tie_breakers;
+mod ties;
 mod unnest;
+mod walk;
 
 use std::rc::Rc;
 
@@ -17,6 +20,8 @@ use types::{Aggregate, Direction, Duplicates, Expr, Nulls};
 use crate::expr::Id;
 use crate::{Binding, JoinKind};
 
+pub use ties::Repetition;
+
 /// A tree, and those of its columns that can be seen from outside, in order.
 #[derive(Clone)]
 pub struct Shaped {
@@ -25,6 +30,7 @@ pub struct Shaped {
 }
 
 /// Where there is a `first`, it makes new columns, which are numbered from that.
+#[derive(Clone)]
 pub enum Tree {
     Scan(Scan),
     System {
@@ -92,6 +98,7 @@ pub struct Scan {
     pub first: Id,
 }
 
+#[derive(Clone)]
 pub struct ProjectSet {
     pub input: Rc<Tree>,
     pub calls: Vec<SetCall>,
@@ -128,21 +135,28 @@ pub struct Grouping {
     pub is_a_step: bool,
 }
 
+#[derive(Clone)]
 pub struct Window {
     pub input: Rc<Tree>,
     pub partition: Vec<Id>,
     pub order: Vec<Ordered>,
+    /// The order among rows that tie in `order`. They remain peers.
+    pub tie_breakers: Vec<Ordered>,
     pub calls: Vec<WindowCall>,
     pub first: Id,
 }
 
+#[derive(Clone)]
 pub struct Limit {
     pub input: Rc<Tree>,
     pub offset: Option<Expr>,
     pub count: Option<Expr>,
     pub ties: Option<Vec<Id>>,
+    /// Whether its reader can tell which rows it has kept. That of `SELECT 1 .. LIMIT 1` cannot.
+    pub shows_rows: bool,
 }
 
+#[derive(Clone)]
 pub struct Lock {
     pub input: Rc<Tree>,
     /// Each with the ids of its table's columns.
@@ -176,6 +190,22 @@ impl Ordered {
 
     pub fn with(&self, by: Expr) -> Self {
         Self { by, ..*self }
+    }
+}
+
+impl Limit {
+    /// False for a lone `OFFSET 0`, which is only written to keep a subquery apart.
+    pub fn may_drop_rows(&self) -> bool {
+        self.count.is_some() || self.offset != Some(Expr::Constant(0.into()))
+    }
+}
+
+impl Window {
+    /// The order in which it must be given its rows.
+    pub fn input_order(&self) -> Vec<Ordered> {
+        let by = |&id: &Id| Ordered::as_stored(Expr::Column(id), Direction::Ascending);
+        let within = self.order.iter().chain(&self.tie_breakers).cloned();
+        self.partition.iter().map(by).chain(within).collect()
     }
 }
 

@@ -82,6 +82,7 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
             (Operation::Written(_) | Operation::Collate(_) | Operation::Omitted, [operand]) => {
                 self.value(operand)
             }
+            (Operation::Once(id), [operand]) => self.row.once(id, operand, &|| self.value(operand)),
             (Operation::Case, _) => self.case(operands),
             (Operation::Switch, [subject, arms @ ..]) => self.switch(subject, arms),
             (Operation::Coalesce, _) => self.present(operands).next().unwrap_or(Ok(Value::Null)),
@@ -185,6 +186,13 @@ impl<R: Columns + ?Sized> Scope<'_, R> {
         let mut inner = Scope { ..*self };
         for operand in operands {
             let value = inner.value(operand)?;
+            // As in PostgreSQL, the subscripts of a null array are not evaluated.
+            if values.is_empty()
+                && value.is_null()
+                && matches!(operation, Operation::Subscript | Operation::Slice)
+            {
+                return Ok(value);
+            }
             inner.held.add(value.size_bytes())?;
             values.push(value);
         }
@@ -328,6 +336,8 @@ fn operate(operation: Operation, values: &[Value]) -> Result<Value, SqlError> {
         _ if operation.is_strict() && values.iter().any(Value::is_null) => Value::Null,
         (Operation::Not, [value]) => value.truth()?.map(|truth| !truth).into(),
         (Operation::IsNull, [value]) => value.is_null().into(),
+        (Operation::RowIsNull, [row]) => fields_or_null(row).iter().all(Value::is_null).into(),
+        (Operation::RowIsNotNull, [row]) => (!fields_or_null(row).contains(&Value::Null)).into(),
         (Operation::IsTrue, [value]) => (value.truth()? == Some(true)).into(),
         (Operation::IsFalse, [value]) => (value.truth()? == Some(false)).into(),
         (Operation::IsDistinctFrom, [left, right]) => {
@@ -379,6 +389,14 @@ fn operate(operation: Operation, values: &[Value]) -> Result<Value, SqlError> {
         (Operation::Field(index), [Value::Record(record)]) => record.values().column(index)?,
         _ => return Err(SqlError::ill_typed()),
     })
+}
+
+/// What a null test of a record looks at: its fields, or else the null that stands in its place.
+fn fields_or_null(row: &Value) -> &[Value] {
+    match row {
+        Value::Record(record) => record.values(),
+        null => std::slice::from_ref(null),
+    }
 }
 
 fn unless_equal(value: &Value, left: &Value, right: &Value) -> Result<Value, SqlError> {

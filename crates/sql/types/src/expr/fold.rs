@@ -41,6 +41,8 @@ impl Folder<'_> {
             Expr::Parameter(index) if let Some(value) = self.parameters.get(*index) => {
                 return Expr::Constant(value.clone());
             }
+            // Its copies must stay equal, and the budget might run out between two of them.
+            Expr::Apply(Operation::Once(_), _) => return expr.clone(),
             Expr::Apply(operation, operands) => (*operation, operands),
             _ => return expr.clone(),
         };

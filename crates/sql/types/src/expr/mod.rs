@@ -122,6 +122,27 @@ pub enum Operation {
     /// Gives its operand. In a definition it marks an argument that a call left out, and that is a copy
     /// of its parameter's default. It is stored only from cluster version 7.
     Omitted,
+    /// `IS NULL` of a record: it is null, or all its fields are. It is stored only from cluster
+    /// version 8, and is never sent to a shard.
+    RowIsNull,
+    /// `IS NOT NULL` of a record: neither it nor any field is null. It is stored and sent likewise.
+    RowIsNotNull,
+    /// Gives its operand. All its copies in the expressions that one operator evaluates for one row
+    /// share one evaluation, made when the first is reached. It is never stored or sent to a shard.
+    Once(OnceId),
+}
+
+/// Tells the copies of one [`Operation::Once`] from another that was written the same.
+///
+/// All ids compare equal, so that `GROUP BY` and `ORDER BY` match two expressions that are written
+/// alike, as they do two calls of `random()`. Only the evaluator reads the number.
+#[derive(Clone, Copy, Debug, Eq, Serialize, Deserialize)]
+pub struct OnceId(pub u32);
+
+impl PartialEq for OnceId {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 /// An operator that gives a boolean.
@@ -202,6 +223,18 @@ pub trait Columns {
         Err(SqlError::internal(format!(
             "{request:?} can be answered only by a coordinator"
         )))
+    }
+
+    /// Answers an [`Operation::Once`]: with what `operand` has given this row, or else by `evaluate`.
+    fn once(
+        &self,
+        _id: OnceId,
+        _operand: &Expr,
+        _evaluate: &dyn Fn() -> Result<Value, SqlError>,
+    ) -> Result<Value, SqlError> {
+        Err(SqlError::internal(
+            "a shared value can be evaluated only by a coordinator",
+        ))
     }
 }
 
@@ -297,7 +330,13 @@ impl Expr {
 
     /// Whether a shard could evaluate it.
     pub fn is_pure(&self) -> bool {
-        !self.contains(&|it| matches!(it, Operation::Service(_) | Operation::Subquery(_)))
+        use Operation::{Once, RowIsNotNull, RowIsNull, Service, Subquery};
+        !self.contains(&|it| {
+            matches!(
+                it,
+                Service(_) | Subquery(_) | Once(_) | RowIsNull | RowIsNotNull
+            )
+        })
     }
 
     /// The same without its marks of [written](Operation::Written) casts and collations, as a query would have it.

@@ -44,7 +44,8 @@ impl Spool {
             return Ok(());
         }
         let table = &cx.run.plan_context.common_tables[index];
-        let parameters = with_slots(&cx.run.parameters, table.slots.iter().copied(), arguments);
+        let parameters =
+            cx.for_outer_row(&cx.run.parameters, table.slots.iter().copied(), arguments);
         match &table.body {
             CommonBody::Query(node) => self.rest = Some(Stream::open(node, &parameters)),
             CommonBody::Write(write) if write.is_stepped && !cx.txn().await.is_speculative() => {

@@ -118,7 +118,8 @@ impl LookingUp {
         let calls = cx.evaluate(&self.arguments, &rows, parameters).await?;
         let find = |arguments| async {
             let slots = join.bindings.iter().map(|(slot, _)| *slot);
-            let mut right = Stream::open(&join.right, &with_slots(parameters, slots, arguments));
+            let parameters = cx.for_outer_row(parameters, slots, arguments);
+            let mut right = Stream::open(&join.right, &parameters);
             Ok(Rc::new(match join.pairing.kind.gives_pairs() {
                 true => right.collect(cx).await?,
                 false => (

@@ -1,0 +1,187 @@
+//! Gives one answer to a query that a statement runs many times, even if its rows tie.
+//!
+//! ```text
+//! DELETE FROM receipts r WHERE id <> (SELECT id FROM receipts WHERE ref = r.ref ORDER BY at LIMIT 1)
+//! ```
+//!
+//! The subquery runs for both copies of a receipt. If they tie in `at`, SQL lets it choose either.
+//! PostgreSQL reads them in the same order each time, and so one survives. Here they come in the
+//! order in which shards answer, so each run might choose the other, and both would be deleted.
+//!
+//! So wherever a query [may run again](Repetition), each order that it chooses by is extended until
+//! no two rows tie, here to `ORDER BY at, id`. That takes no memory, however many runs there are.
+//! The extra keys are chosen in [`tie_breakers`](super::tie_breakers).
+
+use std::rc::Rc;
+
+use types::{AggregateFunction, Duplicates, Expr};
+
+use super::{Grouping, Ordered, Shaped, Tree};
+use crate::Planner;
+
+/// Why a part of a statement may be run more than once. Each fixes all that the one before it does.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Repetition {
+    /// It is not, so its ties may fall either way.
+    Never,
+    /// It is a statement of a routine, which its caller may call for each row. Each `ORDER BY` is extended.
+    InRoutine,
+    /// It is a side of a join, which may look up the partners of each row in it. The orders of windows
+    /// and aggregates are extended too. A side with a `LIMIT` is not looked up, and so runs once.
+    Lookups,
+    /// It reads values from an outer row. A `LIMIT` with no `ORDER BY` is given one too.
+    Correlated,
+}
+
+impl Repetition {
+    /// That of a subquery or a common table which reads outer values from these slots.
+    pub fn given(slots: &[usize]) -> Self {
+        match slots {
+            [] => Self::Never,
+            _ => Self::Correlated,
+        }
+    }
+}
+
+impl Planner {
+    pub(crate) fn with_ties_broken(&self, mut shaped: Shaped, repetition: Repetition) -> Shaped {
+        self.break_ties(
+            &mut shaped.tree,
+            repetition.max(self.repetition_of_statement()),
+        );
+        shaped
+    }
+
+    fn repetition_of_statement(&self) -> Repetition {
+        match self.is_in_routine {
+            true => Repetition::InRoutine,
+            false => Repetition::Never,
+        }
+    }
+
+    fn break_ties(&self, tree: &mut Rc<Tree>, repetition: Repetition) {
+        let tree = Rc::make_mut(tree);
+        self.break_ties_in_inputs(tree, repetition);
+        match tree {
+            Tree::Sort { input, order } if repetition >= Repetition::InRoutine => {
+                self.extend_order(order, input, &[]);
+            }
+            Tree::Window(window) if repetition >= Repetition::Lookups => {
+                let mut order = window.input_order();
+                let stated = order.len();
+                self.extend_order(&mut order, &mut window.input, &[]);
+                window.tie_breakers.extend(order.drain(stated..));
+            }
+            Tree::Grouping(grouping) if repetition >= Repetition::Lookups => {
+                self.order_aggregates(grouping);
+            }
+            Tree::Limit(limit)
+                if repetition == Repetition::Correlated
+                    && limit.shows_rows
+                    && limit.may_drop_rows() =>
+            {
+                self.fix_order(&mut limit.input, &[]);
+            }
+            _ => {}
+        }
+    }
+
+    fn break_ties_in_inputs(&self, tree: &mut Tree, repetition: Repetition) {
+        let below = match tree {
+            Tree::Region(region) if region.members.len() > 1 => {
+                for member in &mut region.members {
+                    let own = match member.bindings.is_empty() {
+                        true => Repetition::Lookups,
+                        false => Repetition::Correlated,
+                    };
+                    self.break_ties(&mut member.shaped.tree, own.max(repetition));
+                }
+                return;
+            }
+            Tree::Limit(it) if repetition == Repetition::Lookups && it.may_drop_rows() => {
+                self.repetition_of_statement()
+            }
+            // Which rows it gives depends on other transactions too.
+            Tree::Lock(_) => Repetition::Never,
+            Tree::Recursive {
+                sides: [seed, step],
+                ..
+            } => {
+                self.break_ties(&mut seed.tree, repetition);
+                return self.break_ties(&mut step.tree, Repetition::Correlated);
+            }
+            _ => repetition,
+        };
+        for input in tree.inputs_mut() {
+            self.break_ties(input, below);
+        }
+    }
+
+    /// Has each aggregate that shows the order of its rows sort them, until none tie.
+    fn order_aggregates(
+        &self,
+        Grouping {
+            input, aggregates, ..
+        }: &mut Grouping,
+    ) {
+        // An order that comes from an array or from VALUES has no key to sort by, and is worth keeping.
+        let may_reorder = input.starts_at_a_table();
+        for aggregate in aggregates {
+            let is_collected = matches!(aggregate.function, AggregateFunction::Collect(..));
+            let shows_order = !aggregate.order.is_empty() || (is_collected && may_reorder);
+            // DISTINCT sorts by the values themselves.
+            if !shows_order || aggregate.duplicates == Duplicates::Drop {
+                continue;
+            }
+            for key in self.tie_breakers(input, &[], &[]) {
+                aggregate.order.push(key.at(aggregate.arguments.len()));
+                aggregate.arguments.push(key.by);
+            }
+        }
+    }
+
+    /// Makes the rows of a tree come in the same order on each run. Its ties must have been broken.
+    /// The sort goes as low as it can, so that nothing is computed for rows that are not read.
+    pub(crate) fn fix_order(&self, tree: &mut Rc<Tree>, conditions: &[Expr]) {
+        match Rc::make_mut(tree) {
+            Tree::Compute { input, .. } => self.fix_order(input, conditions),
+            Tree::ProjectSet(set) => self.fix_order(&mut set.input, conditions),
+            Tree::Region(region) if region.members.len() == 1 => {
+                let conditions = [conditions, &region.conditions].concat();
+                self.fix_order(&mut region.members[0].shaped.tree, &conditions);
+            }
+            Tree::Distinct { input, .. } if matches!(**input, Tree::Sort { .. }) => {}
+            Tree::Limit(limit) => self.fix_order(&mut limit.input, &[]),
+            Tree::Sort { .. } | Tree::Window(_) => {}
+            _ => self.sort_without_ties(tree, Vec::new(), conditions),
+        }
+    }
+
+    /// Puts a sort over `tree`, by `order` and then by whatever tells its rows apart.
+    pub(super) fn sort_without_ties(
+        &self,
+        tree: &mut Rc<Tree>,
+        mut order: Vec<Ordered>,
+        conditions: &[Expr],
+    ) {
+        self.extend_order(&mut order, tree, conditions);
+        if !order.is_empty() {
+            let input = tree.clone();
+            *tree = Rc::new(Tree::Sort { input, order });
+        }
+    }
+
+    /// Adds keys to `order` until no two rows of `input` tie in it.
+    pub(super) fn extend_order(
+        &self,
+        order: &mut Vec<Ordered>,
+        input: &mut Rc<Tree>,
+        conditions: &[Expr],
+    ) {
+        for key in self.tie_breakers(input, order, conditions) {
+            if order.iter().all(|it| it.by != key.by) {
+                order.push(key);
+            }
+        }
+    }
+}

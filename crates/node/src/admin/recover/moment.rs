@@ -12,9 +12,10 @@ use oracle::{Recorded, Ticket};
 use placement::{Gap, Incarnation, Report, ShardReport, Survey};
 use shard::CopyName;
 
+use super::diagnosis::Scene;
 use super::export::{Archive, Export};
 use super::fence::Fence;
-use super::{RecoverError, RecoveryPlan, Scene};
+use super::{RecoverError, RecoveryPlan};
 
 /// What a recovery does with the commits that are later than what a last copy has.
 pub enum Later<'a> {

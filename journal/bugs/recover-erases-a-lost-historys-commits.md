@@ -1,6 +1,6 @@
 # `recover` erases the only copy of a lost history's commits
 
-Status: mended, but for [some cases](#what-remains)
+Status: mended. The mechanism of the second and third attempts has been [replaced](../only-recover-chooses.md), with the cases that [remained](#what-remains)
 
 **Found by** a tester of [the merging of two maps](../two-maps.md), whose last fix caused it.
 
@@ -70,6 +70,8 @@ Not chosen: to ignore a later copy altogether. A node that knows its history to 
 **Cost.** `recover` reads each copy that was set aside twice, and may read every shard once more. A node that missed the fork waits 10 s for a silent holder, and then opens its copy, which is the first case below.
 
 ## What remains
+
+As of 0.4.1. [The replacement](../only-recover-chooses.md#what-remains) ends the first, second and fourth.
 
 - If every other holder of a shard is silent for 10 s, they may be gone for good, so the node opens its copy as well as keeping one aside. Should they return unevicted, either history may win, or the two be mixed.
   So it is if they have restarted and had committed nothing. So it is, too, for a node that missed the fork, if one holder is silent and the other has restarted.

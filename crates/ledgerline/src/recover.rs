@@ -111,7 +111,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             path.display()
         ))?;
     }
-    if done.lists_copies && done.groups.is_empty() {
+    let only_copies = done.lists_copies || !done.suspects.is_empty();
+    if only_copies && done.groups.is_empty() && done.evicted.is_empty() {
         return Ok(());
     }
     let groups = counted(done.groups.len(), "group");
@@ -149,7 +150,7 @@ fn describe_past(loss: Loss, path: &Path) -> String {
     )
 }
 
-/// What is at stake, for the question that comes before any node is shut out.
+/// What is at stake, for the question that comes before any node is evicted.
 fn describe_risk(cut: Option<Timestamp>) -> String {
     let Some(cut) = cut else {
         return UNKNOWN_RISK.into();
@@ -192,18 +193,18 @@ fn describe_groups(plan: &RecoveryPlan) -> String {
     ];
     let mut parts = vec![copies.join("\n")];
     parts.extend(losses.iter().filter(|it| it.0).map(|it| it.1.to_owned()));
-    if !plan.unheard.is_empty() {
-        let names = Vec::from_iter(plan.unheard.iter().map(String::as_str)).join(", ");
+    if !plan.suspects.is_empty() {
+        let names = Vec::from_iter(plan.suspects.iter().map(String::as_str)).join(", ");
         parts.push(format!(
-            "These data nodes do not answer, and may know of a later move or split: {names}.\n\
-             Start any that you can first."
+            "These data nodes wait, since their replicas may have diverged from the cluster's: {names}.\n\
+             A shard goes on from those replicas only if it cannot have gone on without them."
         ));
     }
     if !plan.evicted.is_empty() {
         let names = Vec::from_iter(plan.evicted.iter().map(String::as_str)).join(", ");
         parts.push(format!(
-            "These nodes will be shut out for good, with all that their disks hold: {names}.\n\
-             Make sure that they are switched off, and not merely out of reach."
+            "These nodes will be evicted for good, with all that their disks hold: {names}.\n\
+             Start any that you can first. Make sure that the rest are switched off, and not merely out of reach."
         ));
     }
     parts.push(describe_risk(plan.likely_cut));

@@ -21,6 +21,7 @@ use crate::incarnation::SavedIncarnation;
 use crate::old_copies::OldCopies;
 use crate::oracle_membership::Word;
 use crate::positions::{AskFork, SavedPositions, Witnessed, find_fork, report_reliance};
+use crate::quarantine::Quarantine;
 use crate::register::{Keepers, Register};
 use crate::repair::Repairer;
 use crate::saved_map::SavedMap;
@@ -328,6 +329,7 @@ impl Assembly {
         let incarnation = self.incarnation(&disk)?;
         let register = self.register(&disk, identity.is_none())?;
         let set_aside = self.set_aside(&disk)?;
+        let quarantine = Quarantine::serve(host, &self.server, reporter, &disk)?;
         let reliance = report_reliance(&disk, reporter)?;
         let saved_positions = SavedPositions::load(disk.log.clone(), reporter)?;
         let (placement, mut saved) = self.join_with(&disk, identity, &incarnation).await?;
@@ -340,8 +342,7 @@ impl Assembly {
         marker.follow(async move |known| maps.map_when(|it| it.cluster_version() > known).await);
         let oracle = oracle_membership::oracle_client(host, links, &placement);
         let witnessed = self.await_witness(&oracle, &disk, reliance).await;
-        let (copies, evidence) = ((&disk, &*set_aside), (&*incarnation, &witnessed));
-        (saved.catch_up(host, links, copies, &placement, evidence)).await?;
+        (quarantine.pass(host, &placement, &mut saved, &set_aside, &witnessed)).await?;
         self.review(&set_aside)?;
         host.spawn(saved_positions.keep_up(host.clone(), reporter.clone()));
 
@@ -468,14 +469,7 @@ impl Assembly {
 
     fn incarnation(&self, disk: &Disk) -> Result<Rc<SavedIncarnation>, DiskError> {
         let (log, bulletin) = (disk.log.clone(), self.reporter.bulletin());
-        SavedIncarnation::load(
-            &self.host,
-            &self.links,
-            &self.server,
-            log,
-            bulletin,
-            self.config.role,
-        )
+        SavedIncarnation::load(&self.host, &self.links, &self.server, log, bulletin)
     }
 
     /// Answers `recover` for the copies that are set aside. The saved incarnation must have been entered.

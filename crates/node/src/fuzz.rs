@@ -115,6 +115,8 @@ fn bodies_of(method: Method) -> Bodies {
         Method::SetAside => Bodies::request::<shard::AskSetAside>(),
         Method::SetAsideDiscards => Bodies::request::<shard::AskSetAsideDiscards>(),
         Method::SetAsideListed => Bodies::request::<shard::NoteListed>(),
+        Method::Detain => Bodies::request::<crate::quarantine::Detain>(),
+        Method::Release => Bodies::request::<crate::quarantine::Release>(),
         Method::Discards => Bodies::request::<shard::AskDiscards>(),
         Method::UnconfirmedTimestamps => oracle::fuzz::UNCONFIRMED_TIMESTAMPS,
         Method::Second => oracle::fuzz::SECOND,

@@ -5,18 +5,15 @@
 //!
 //! A node saves an incarnation before it acts on it. It enters a fenced one where it stands. For any
 //! other it restarts, so that nothing which it remembers of the discarded past can outlive that.
-//!
-//! A data node that hears of a fork may hold the lost history, unless its replicas are open and take part in
-//! that recovery. It notes that in the same write, until it has set its copies aside.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Address, Generation, GroupId, Host, Timestamp, codec};
+use base::{Address, Generation, GroupId, Host, codec};
 use futures_util::future::join_all;
 use placement::messages::{AskIncarnation, Reincarnate, TIMEOUT};
-use placement::{Bulletin, Incarnation, Membership, Refusal, Role};
+use placement::{Bulletin, Incarnation, Membership, Refusal};
 use rpc::{Links, Server};
 use storage::{DiskError, Durability, Log, LogChange};
 
@@ -35,8 +32,6 @@ pub(crate) struct SavedIncarnation {
     /// Unknown until the node has joined.
     membership: Cell<Option<Membership>>,
     has_replicas: Cell<bool>,
-    role: Role,
-    missed_fork: Cell<Option<Timestamp>>,
 }
 
 impl SavedIncarnation {
@@ -47,10 +42,7 @@ impl SavedIncarnation {
         server: &Server,
         log: Rc<dyn Log>,
         bulletin: &Bulletin,
-        role: Role,
     ) -> Result<Rc<Self>, DiskError> {
-        let missed_fork = log.recover(GroupId::SET_ASIDE)?.record;
-        let missed_fork = missed_fork.map(|it| codec::decode(&it)).transpose()?;
         let record = log.recover(GroupId::INCARNATION)?.record;
         let this = Rc::new(Self {
             host: host.clone(),
@@ -60,8 +52,6 @@ impl SavedIncarnation {
             latest: Cell::default(),
             membership: Cell::default(),
             has_replicas: Cell::default(),
-            role,
-            missed_fork: missed_fork.into(),
         });
         if let Some(record) = record {
             let damaged = |error| DiskError(format!("the cluster's incarnation holds {error}"));
@@ -101,34 +91,6 @@ impl SavedIncarnation {
         self.has_replicas.set(true);
     }
 
-    /// When two histories parted, if this node's replicas may be of either, and have yet to make way.
-    pub fn missed_fork(&self) -> Option<Timestamp> {
-        self.missed_fork.get()
-    }
-
-    /// Says that the replicas have made way.
-    pub async fn forget_missed_fork(&self) -> Result<(), DiskError> {
-        if self.missed_fork.take().is_some() {
-            let changes = vec![(GroupId::SET_ASIDE, LogChange::Remove)];
-            self.log.write(changes, Durability::Synced).await?;
-        }
-        Ok(())
-    }
-
-    /// Returns what to write, if `next` tells of a fork that this node's replicas have missed.
-    fn note_fork_in(&self, next: &Incarnation) -> Option<(GroupId, LogChange)> {
-        let known = self.bulletin.incarnation().and_then(|it| it.last_fork());
-        let fork = next.last_fork().filter(|it| Some(*it) != known)?;
-        let takes_part = next.fork().is_some() && self.has_replicas.get();
-        if self.role != Role::Data || takes_part || base::planted!("forget-a-missed-fork") {
-            return None;
-        }
-        let moment = (self.missed_fork().into_iter()).fold(Timestamp(fork.index), Ord::min);
-        self.missed_fork.set(Some(moment));
-        let record = LogChange::SetRecord(codec::encode(&moment).into());
-        Some((GroupId::SET_ASIDE, record))
-    }
-
     async fn catch_up(&self, peers: &impl Fn() -> Vec<Address>) -> Result<(), StartError> {
         if !self.links.generation().take_news() {
             return Ok(());
@@ -159,8 +121,7 @@ impl SavedIncarnation {
             }
             self.latest.set(generation);
             let record = LogChange::SetRecord(codec::encode(&next).into());
-            let mut changes = Vec::from_iter(self.note_fork_in(&next));
-            changes.push((GroupId::INCARNATION, record));
+            let changes = vec![(GroupId::INCARNATION, record)];
             self.log.write(changes, Durability::Synced).await?;
             if self.latest.get() == generation {
                 self.enter(next);

@@ -81,7 +81,7 @@ impl OldCopies {
     }
 }
 
-pub(crate) async fn is_every_slot_served(links: &Links, map: &ClusterMap) -> bool {
+async fn is_every_slot_served(links: &Links, map: &ClusterMap) -> bool {
     for shard in map.shards() {
         if served_slots(links, map, shard).await != Some(shard.slots) {
             return false;

@@ -22,7 +22,7 @@
 //! | [`fence`] | a relayed request, while such a recovery raises its fence |
 //! | [`histories`] | a shard that outlives oracles which are put back from old disks |
 //! | [`two_maps`] | a split that only such a shard's copy of the map has |
-//! | [`set_aside`] | a lost history's copy, which makes way and is listed, through crashes |
+//! | [`set_aside`] | a diverged replica, which `recover` has opened or set aside, through crashes and silences |
 //! | [`forwarded_join`] | whose key is recorded for a node that joins through an oracle which follows |
 //! | [`upgrade`] | finalizing a rolling upgrade, while nodes go back |
 //!

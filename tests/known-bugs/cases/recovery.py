@@ -389,35 +389,9 @@ def a_pause_of_another_node_keeps_no_lost_commit_out_of_the_file(db):
     check_the_file_after_a_wrong_vouch(db, splits=False, pauses=True)
 
 
-@case("lost", control=False, coordinators=1, seconds=240)
-def a_lost_history_is_kept_though_its_node_was_away_as_two_oracles_were_given_up(db):
-    """That recovery sees no fork, and its leap wipes out what would show one."""
-    session, old = bank(db), ["oracle-1", "oracle-2", "oracle-3", "data-2", "data-3"]
-    time.sleep(6)
-    session("SELECT count(*) FROM accounts")
-    with launcher(db) as launch:
-        with db.frozen(*db.pids):
-            for name in old:
-                subprocess.run(["cp", "-a", "--sparse=always", db.folder / name, db.folder.parent / name], check=True)
-        insist(db, "UPDATE accounts SET balance = 777 WHERE balance = 0")
-        db.kill("data-2")
-        insist(db, "UPDATE accounts SET balance = 0")
-        db.kill(*db.pids)
-        for name in old:
-            db.wipe(name)
-            (db.folder.parent / name).rename(db.folder / name)
-        launch(*old, "coordinator-1")
-        expect(until(lambda: db.command("vouch", "--all") and answer(db, "SELECT count(*) FROM accounts"), 60, 0.5), "set-up: the old folders do not serve")
-        for name in old[:2]:
-            launch.running[name].kill()
-        must(db.command("recover", "--yes"))
-        launch("data-1")
-        expect(until(lambda: "set aside" in db.log("data-1"), 15), "data-1 has set nothing aside")
-
-
-@case("lost", control=False, coordinators=1, seconds=240)
-def a_lost_historys_copy_stays_shut_while_the_other_holders_are_silent(db):
-    """They have not been given up, so they may return with the history that was served."""
+@contextlib.contextmanager
+def lost_history_on_data_1(db):
+    """Every other data directory goes back to before two commits, and is vouched for. Yields the launcher, with data-1 down."""
     session, old = bank(db), ["oracle-1", "oracle-2", "oracle-3", "data-2", "data-3"]
     time.sleep(6)
     session("SELECT count(*) FROM accounts")
@@ -428,20 +402,63 @@ def a_lost_historys_copy_stays_shut_while_the_other_holders_are_silent(db):
         time.sleep(4)
         db.kill("data-2")
         insist(db, "UPDATE accounts SET balance = 777")
-        insist(db, "UPDATE accounts SET balance = 0")
+        insist(db, "UPDATE accounts SET balance = 1")
         db.kill(*db.pids)
         for name in old:
             db.wipe(name)
             (db.folder.parent / name).rename(db.folder / name)
         launch(*old, "coordinator-1")
-        expect(until(lambda: db.command("vouch", "--all") and answer(db, "SELECT count(*) FROM accounts"), 60, 0.5), "set-up: the old folders do not serve")
+        serves = until(lambda: db.command("vouch", "--all") and answer(db, "SELECT count(*) FROM accounts"), 60, 0.5)
+        expect(serves, "set-up: the old folders do not serve")
+        yield launch
+
+
+def data_of(db, name):
+    """The bytes of its log and of its store's tables, less the zeros that a log is padded with.
+    The other files are the lock and the bookkeeping that is rewritten whenever the directory is opened."""
+    paths = [*(db.folder / name).glob("log/*.raftlog"), *(db.folder / name).glob("store/*.sst")]
+    return {path.name: path.read_bytes().rstrip(b"\0") for path in paths}
+
+
+def check_is_refused_and_unchanged(db, launch, name):
+    before = data_of(db, name)
+    expect(any(before.values()), f"set-up: {name} has no data")
+    launch(name)
+    expect(until(lambda: launch.running[name].poll() is not None, 30), f"{name} was let in")
+    expect("given up as lost" in db.log(name), db.log(name)[-500:])
+    after = data_of(db, name)
+    # Opening a log appends one small record to it.
+    is_kept = all(after.get(file, b"").startswith(data) for file, data in before.items())
+    growth = sum(map(len, after.values())) - sum(map(len, before.values()))
+    expect(is_kept and growth < 100, f"{name} was refused, but its data was overwritten, or grew by {growth} bytes")
+
+
+@case("lost", control=False, coordinators=1, seconds=240)
+def a_node_that_was_away_as_two_oracles_were_given_up_is_refused_and_left_as_it_was(db):
+    """That recovery sees no fork, and its leap erases what would show one. So it evicts the node."""
+    with lost_history_on_data_1(db) as launch:
+        for name in ["oracle-1", "oracle-2"]:
+            launch.running[name].kill()
+        said = must(db.command("recover", "--yes", timeout=120))
+        expect("data-1" in said, f"`recover` did not name the node that it evicts: {said}")
+        check_is_refused_and_unchanged(db, launch, "data-1")
+        found = insist(db, "SELECT count(*), sum(balance) FROM accounts")
+        expect(found == [(200, 0)], f"the balances' count and sum are {found}")
+
+
+@case("lost", control=False, coordinators=1, seconds=240)
+def a_lost_historys_replica_is_opened_only_once_the_silent_holders_are_evicted(db):
+    """Until then they may return with the history that was served. Afterwards they are refused."""
+    with lost_history_on_data_1(db) as launch:
         launch("data-1")
         expect(until(lambda: "that the oracles have lost" in db.log("data-1"), 60), "set-up: data-1 sees no second history")
-        for name in old[3:]:
+        for name in ["data-2", "data-3"]:
             launch.running[name].kill()
-        words = [db.binary, "recover", "--yes", "--keep-later", "--dir", db.folder]
-        with subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as recovery:
-            has_begun = until(lambda: "setting aside" in db.log("data-1"), 60, 0.05)
-            recovery.kill()
-        expect(has_begun, "set-up: data-1 was not let in")
-        expect(not until(lambda: "setting aside" not in db.command("status").stdout, 30, 0.5), "data-1 has opened its copies")
+        words = [db.binary, "recover", "--keep-later", "--dir", db.folder]
+        declined = subprocess.run(words, input="no\n", capture_output=True, text=True, timeout=120, check=False)
+        expect(declined.returncode and "data-2, data-3" in declined.stdout, declined)
+        expect("that the oracles have lost" in db.command("status").stdout, "data-1 has opened its replicas")
+        must(db.command("recover", "--yes", "--keep-later", timeout=120))
+        check_is_refused_and_unchanged(db, launch, "data-3")
+        found = insist(db, "SELECT count(*), sum(balance) FROM accounts")
+        expect(found == [(200, 200)], f"data-1 had 200 balances of 1, and their count and sum are {found}")

@@ -28,7 +28,7 @@ pub struct Incarnation {
     /// accepted that its transaction may be left in part.
     pub written_off: Timestamp,
     /// While it is fenced: where each last copy's log ended, before it went on alone. See also [`Self::FORK`],
-    /// [`Self::unwitnessed_losses`], [`Self::lossless_since`] and [`Self::last_fork`], which are kept here
+    /// [`Self::unwitnessed_losses`] and [`Self::lossless_since`], which are kept here
     /// since this struct can gain no field.
     pub last_copies: BTreeMap<GroupId, Position>,
 }
@@ -56,20 +56,6 @@ impl Incarnation {
     /// The last moment that the oracles' history shares with every shard's, if they have parted.
     pub fn fork(&self) -> Option<Timestamp> {
         Some(Timestamp(self.last_copies.get(&Self::FORK)?.index))
-    }
-
-    /// Stays among the last copies for good, from cluster version 7.
-    const LAST_FORK: GroupId = GroupId::SET_ASIDE;
-
-    /// The [`Self::FORK`] of the latest recovery that had one, which may have ended.
-    pub fn last_fork(&self) -> Option<Position> {
-        self.last_copies.get(&Self::LAST_FORK).copied()
-    }
-
-    /// Keeps any fork on record, for the nodes that are away until the recovery has ended.
-    pub fn remember_fork(&mut self) {
-        let fork = self.last_copies.get(&Self::FORK).copied();
-        (self.last_copies).extend(fork.map(|it| (Self::LAST_FORK, it)));
     }
 
     /// Stays among the last copies for good, from cluster version 7. Its index is a count.
@@ -113,7 +99,7 @@ impl Incarnation {
             index,
             ..Position::ORIGIN
         };
-        self.last_copies.retain(|it, _| *it == Self::LAST_FORK);
+        self.last_copies.clear();
         (self.last_copies).extend((index > 0).then_some((Self::UNWITNESSED_LOSSES, count)));
     }
 

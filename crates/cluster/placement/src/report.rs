@@ -84,15 +84,6 @@ impl Report {
             && (self.shards.iter()).any(|it| it.shard == shard && it.slots.is_some())
     }
 
-    /// Whether its replica of `shard` has rows, and has caught up since it started, leader or no.
-    pub fn plays_its_part_in(&self, shard: ShardId) -> bool {
-        let is_recovered = |it: &ReplicaStatus| {
-            !it.is_unproven && matches!(it.waiting, None | Some(multiraft::Wait::Voters(_)))
-        };
-        self.replica(shard.into()).is_some_and(is_recovered)
-            && (self.shards.iter()).any(|it| it.shard == shard && it.slots.is_some())
-    }
-
     /// Its replica of `shard`, if that has a log and cannot say which slots it holds. Its store may never
     /// have been flushed, and with no leader it applies none of its log.
     pub fn unread_copy(&self, shard: ShardId) -> Option<&ReplicaStatus> {
@@ -180,6 +171,10 @@ impl Reporter {
 
     pub fn profile(&self) -> &Profile {
         &self.0.profile
+    }
+
+    pub fn boot(&self) -> BootId {
+        self.0.boot
     }
 
     pub fn bulletin(&self) -> &Bulletin {

@@ -52,6 +52,11 @@ pub(super) struct Word {
 }
 
 impl Word {
+    /// The nodes that were heard during the roll call.
+    pub fn heard(&self) -> impl Iterator<Item = &Address> {
+        self.hearsay.keys()
+    }
+
     /// For the boots that have reported.
     pub fn for_all_in(survey: &Survey) -> Self {
         let reports = survey.reports.values();

@@ -215,7 +215,8 @@ fn read_back(disks: &str, is_kept: fn(&str) -> bool) {
 }
 
 /// A line for each record and entry of the log, and for each key of the store.
-fn describe(Disk { log, store, .. }: &Disk) -> String {
+/// Every record, entry and key of the groups that the log has.
+pub fn describe(Disk { log, store, .. }: &Disk) -> String {
     let mut text = String::new();
     for group in log.groups() {
         let (found, id) = (log.recover(group).unwrap(), group.0);

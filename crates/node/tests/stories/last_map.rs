@@ -3,12 +3,14 @@
 use std::panic::UnwindSafe;
 
 use base::ShardId;
+use futures_util::future::join;
 use node::{RecoverError, Refusal, SplitOrder, Spread, StartError};
 use rpc::Method;
 
 use crate::cluster::{
     A_WHILE, Cluster, DATA, ORACLES, Recover, everyone, integers, tell, tell_catching,
 };
+use crate::diverged_replicas::{deliver_everything, lose_requests};
 use crate::last_copy::{COUNT, add_to_every_row, count, fill, recover, replace};
 use crate::last_of_a_split::lose_every;
 use crate::oracles::{add_spare, admin, remove, through};
@@ -93,8 +95,20 @@ fn a_node_that_was_given_a_shard_by_a_lost_map_stays_out_and_erases_nothing() {
         cut_power(cluster, &[&ORACLES, &DATA, &["data-4", "coordinator-1"]]);
 
         cluster.start(&["oracle-3", "data-3"]);
-        assert!(recover(cluster).await.unheard.contains("data-4"));
-        let refusal = cluster.refusal("data-4", cluster.config("data-4")).await;
+        // A first run restores the map, and is interrupted before it has evicted any data node.
+        // So data-4 answers the second, too late for its own map to be used.
+        cluster.settled().await;
+        let admin = cluster.admin();
+        lose_requests(cluster, &[Method::Stand], &["oracle-3"]);
+        admin.go_back(|_| true).await.unwrap_err();
+        deliver_everything(cluster);
+        let return_late = async {
+            let refusal = cluster.refusal("data-4", cluster.config("data-4")).await;
+            cluster.crash(&["data-4"]);
+            refusal
+        };
+        let (refusal, plan) = join(return_late, admin.go_back(|_| true)).await;
+        plan.unwrap();
         assert!(matches!(
             refusal,
             StartError::Refused(Refusal::AheadOfTheMap(_))

@@ -6,6 +6,7 @@ mod cold_copies;
 mod cores;
 mod discarded_draws;
 mod disks;
+mod diverged_replicas;
 mod feeds;
 mod five_copies;
 mod format;

@@ -21,9 +21,21 @@ fn a_copy_is_known_to_be_behind_though_the_oracles_were_recovered_since() {
         add_to_every_row(cluster).await;
         cluster.sim.sleep(A_WHILE / 5).await;
         lose_the_other_two(cluster, &ORACLES);
+        // The third answers `recover`, and so is not evicted. But it hears no other replica.
+        let behind = lost[2];
+        cluster.sim.network().intercept(move |frame| {
+            let is_raft = |label| matches!(label, Label::Message(Method::Raft));
+            match frame.to == behind && rpc::labels(frame.bytes).any(is_raft) {
+                true => Fate::Lose,
+                false => Fate::Deliver,
+            }
+        });
+        cluster.start(&[behind]);
         cluster.sim.sleep(A_WHILE / 5).await;
-        cluster.admin().go_back(|_| true).await.unwrap();
+        let plan = cluster.admin().go_back(|_| true).await.unwrap();
+        assert_eq!(Vec::from_iter(plan.evicted), ORACLES[..2]);
         lose_the_other_two(cluster, &lost);
+        cluster.sim.network().intercept(|_| Fate::Deliver);
         cluster.settled().await;
         let plan = cluster.admin().go_back(|_| true).await.unwrap();
         let expected = if plan.loss.is_some() { 20 } else { 40 };

@@ -15,14 +15,14 @@ use crate::whole_books::fill_two_shards;
 const NEWCOMERS: [&str; 3] = ["data-7", "data-8", "data-9"];
 
 /// Shard 0 is on the nodes `old`, which will go back with the oracles, and shard 1 on `whole`.
-struct Parting {
+pub struct Parting {
     old: [&'static str; 3],
-    whole: [&'static str; 3],
+    pub whole: [&'static str; 3],
     copies: Copies,
 }
 
 impl Parting {
-    async fn begin(cluster: &Cluster<'_>) -> Self {
+    pub async fn begin(cluster: &Cluster<'_>) -> Self {
         let [old, whole] = fill_two_shards(cluster).await;
         cluster.sim.sleep(A_WHILE / 2).await;
         count(cluster).await;
@@ -34,7 +34,7 @@ impl Parting {
     }
 
     /// The old disks are put back after one more commit, while `whole` and `others` are down.
-    async fn go_on_without(&self, cluster: &Cluster<'_>, others: &[&str]) {
+    pub async fn go_on_without(&self, cluster: &Cluster<'_>, others: &[&str]) {
         commit_once_more(cluster).await;
         cluster.crash(&[&self.whole, others].concat());
         self.copies.put_back(cluster).await;
@@ -42,7 +42,7 @@ impl Parting {
     }
 }
 
-async fn commit_once_more(cluster: &Cluster<'_>) {
+pub async fn commit_once_more(cluster: &Cluster<'_>) {
     add_to_every_row(cluster).await;
     cluster.sim.sleep(RESOLVING).await;
     cluster.crash(&["coordinator-1"]);
@@ -64,7 +64,7 @@ fn assert_kept(cluster: &Cluster<'_>, shard: ShardId, holders: [&str; 3]) {
 }
 
 /// The rows are as they were at the parting, take writes, and outlive a restart.
-async fn assert_serves(cluster: &Cluster<'_>, holders: &[&str]) {
+pub async fn assert_serves(cluster: &Cluster<'_>, holders: &[&str]) {
     assert_eq!(count(cluster).await, [20, 20]);
     add_to_every_row(cluster).await;
     cluster.settled().await;
@@ -346,7 +346,7 @@ fn a_node_that_has_taken_only_its_name_can_be_removed_to_let_recover_go_on() {
 }
 
 /// The lost history took each of the twenty rows from 1 to 2.
-fn assert_lists_each_row_once(file: &[Discard]) {
+pub fn assert_lists_each_row_once(file: &[Discard]) {
     let rows = file
         .iter()
         .filter_map(|it| types::row::decode(it.after.as_ref()?).ok());
@@ -360,7 +360,7 @@ fn assert_lists_each_row_once(file: &[Discard]) {
 }
 
 /// Returns what was written to the file.
-async fn recover(cluster: &Cluster<'_>, keeps_later: bool) -> Vec<Discard> {
+pub async fn recover(cluster: &Cluster<'_>, keeps_later: bool) -> Vec<Discard> {
     let mut file = Vec::new();
     let later = match keeps_later {
         true => Later::Keep(&mut file),
@@ -411,7 +411,7 @@ fn so_they_are_by_a_second_run_after_a_power_cut() {
 }
 
 /// A commit is acknowledged, and all disks but that of `data-1` go back and are vouched for.
-async fn leave_a_commit_to_one_copy(
+pub async fn leave_a_commit_to_one_copy(
     cluster: &Cluster<'_>,
     parent: Option<ShardId>,
     is_finished: bool,
@@ -421,7 +421,11 @@ async fn leave_a_commit_to_one_copy(
     cluster.settled().await;
 }
 
-async fn go_on_without_a_commit(cluster: &Cluster<'_>, parent: Option<ShardId>, is_finished: bool) {
+pub async fn go_on_without_a_commit(
+    cluster: &Cluster<'_>,
+    parent: Option<ShardId>,
+    is_finished: bool,
+) {
     fill(cluster).await;
     cluster.sim.sleep(A_WHILE / 2).await;
     count(cluster).await;
@@ -488,7 +492,7 @@ fn so_is_one_of_a_history_in_which_the_map_never_changed() {
 
 #[test]
 fn a_node_that_had_no_room_sets_its_copies_aside_though_the_recovery_has_ended() {
-    tell_catching(&["forget-a-missed-fork"], async |cluster| {
+    tell_catching(&["forget-a-quarantine"], async |cluster| {
         leave_a_commit_to_one_copy(cluster, None, true).await;
         let machine = cluster.machine(DATA[0]);
         machine.drive().fill_up_to(32 << 20);
@@ -510,8 +514,9 @@ fn a_node_that_had_no_room_sets_its_copies_aside_though_the_recovery_has_ended()
 async fn assert_a_later_run_lists_each_row_once(cluster: &Cluster<'_>) {
     let is_asked_for = async || {
         let nodes = cluster.settled().await.nodes;
-        let mut warnings = nodes.iter().flat_map(|it| &it.warnings);
-        warnings.any(|it| it.text.contains("`ledgerline recover`"))
+        let warnings = nodes.iter().flat_map(|it| &it.warnings).map(|it| &it.text);
+        (warnings.chain(nodes.iter().flat_map(|it| &it.waiting)))
+            .any(|it| it.contains("`ledgerline recover`"))
     };
     assert!(is_asked_for().await, "nothing tells of the lost history");
     assert_lists_each_row_once(&recover(cluster, false).await);
@@ -538,7 +543,7 @@ fn a_commit_that_was_only_prepared_is_kept_though_no_map_changed() {
 
 #[test]
 fn so_is_one_whose_node_died_before_it_had_set_anything_aside() {
-    tell_catching(&["forget-a-missed-fork"], async |cluster| {
+    tell_catching(&["forget-a-quarantine"], async |cluster| {
         leave_a_commit_to_one_copy(cluster, None, true).await;
         let (admin, address) = (cluster.admin(), cluster.machine(DATA[0]).address());
         let crash = async {
@@ -570,164 +575,5 @@ fn a_copy_that_was_only_in_a_declined_runs_draft_is_listed_later() {
         cluster.settled().await;
         cluster.start(&DATA[..1]);
         assert_a_later_run_lists_each_row_once(cluster).await;
-    });
-}
-
-/// Shard 1's nodes show the fork. One of shard 0's keeps its disk, and is away for all of the recovery.
-async fn recover_without_a_node_of_the_lost_history(cluster: &Cluster<'_>, is_paused: bool) {
-    let [old, whole] = fill_two_shards(cluster).await;
-    cluster.sim.sleep(A_WHILE / 2).await;
-    count(cluster).await;
-    let copies = Copies::take(cluster, &[&ORACLES[..], &old[1..]].concat()).await;
-    cluster.machine(old[0]).drive().put_off_compaction();
-    commit_once_more(cluster).await;
-    match is_paused {
-        true => cluster.machine(old[0]).pause(),
-        false => cluster.crash(&old[..1]),
-    }
-    cluster.crash(&whole);
-    copies.put_back(cluster).await;
-    cluster.settled().await;
-    let _shard_1_still_waits = cluster.admin().vouch_for_all().await;
-    cluster.start(&whole);
-    cluster.settled().await;
-    let mut file = recover(cluster, false).await;
-    match is_paused {
-        true => cluster.machine(old[0]).resume(),
-        false => cluster.start(&old[..1]),
-    }
-    cluster.settled().await;
-    file.extend(recover(cluster, false).await);
-    assert_lists_each_row_once(&file);
-    assert_serves(cluster, &old).await;
-}
-
-#[test]
-fn a_node_that_returns_after_the_recovery_sets_its_copies_aside() {
-    tell_catching(&["forget-a-missed-fork"], async |cluster| {
-        recover_without_a_node_of_the_lost_history(cluster, false).await;
-    });
-}
-
-#[test]
-fn so_does_one_that_was_only_paused() {
-    tell(async |cluster| recover_without_a_node_of_the_lost_history(cluster, true).await);
-}
-
-/// Both histories have committed, and `data-1` can see no leader as `recover` lets it start.
-async fn recover_while_others_are_away(
-    cluster: &Cluster<'_>,
-    parent: Option<ShardId>,
-    restarts: bool,
-) {
-    leave_a_commit_to_one_copy(cluster, parent, true).await;
-    let later = "INSERT INTO t SELECT id, 5 FROM generate_series(21, 40) id";
-    cluster.connect().await.query(later).await.unwrap();
-    cluster.sim.sleep(RESOLVING).await;
-    cluster.machine(DATA[1]).pause();
-    if restarts {
-        cluster.start(&DATA[2..]);
-    }
-    let bring_back = async {
-        cluster.sim.sleep(A_WHILE).await;
-        cluster.machine(DATA[1]).resume();
-    };
-    let (admin, mut file) = (cluster.admin(), Vec::new());
-    let first = admin.recover(Later::Keep(&mut file), |it| it.evicted.is_empty());
-    if join(first, bring_back).await.0.is_err() {
-        cluster.settled().await;
-        file = recover(cluster, true).await;
-    }
-    assert_lists_each_row_once(&file);
-    assert_eq!(count(cluster).await, [40, 120]);
-}
-
-#[test]
-fn a_lost_historys_copy_gives_way_though_a_pause_leaves_its_shard_with_no_leader() {
-    tell_catching(&["look-only-for-a-leader"], async |cluster| {
-        recover_while_others_are_away(cluster, None, false).await;
-    });
-}
-
-#[test]
-fn so_it_does_if_the_third_holder_restarts_meanwhile() {
-    tell(async |cluster| recover_while_others_are_away(cluster, None, true).await);
-}
-
-#[test]
-fn so_it_does_if_it_has_split() {
-    tell(async |cluster| recover_while_others_are_away(cluster, Some(ShardId(0)), false).await);
-}
-
-/// All of shard 1's nodes have the one history that it keeps, and the last of them is down for the recovery.
-async fn keep_later_without_a_sound_node(
-    cluster: &Cluster<'_>,
-) -> ([&'static str; 3], Vec<Discard>) {
-    let parting = Parting::begin(cluster).await;
-    parting.go_on_without(cluster, &[]).await;
-    cluster.start(&parting.whole[..2]);
-    cluster.settled().await;
-    let mut file = Vec::new();
-    let admin = cluster.admin();
-    let recovery = admin.recover(Later::Keep(&mut file), |it| it.evicted.is_empty());
-    recovery.await.unwrap();
-    cluster.settled().await;
-    (parting.whole, file)
-}
-
-#[test]
-fn a_sound_copy_that_lags_is_not_erased_while_its_shard_needs_its_vote() {
-    tell_catching(&["erase-a-copy-that-lags"], async |cluster| {
-        let (whole, _) = keep_later_without_a_sound_node(cluster).await;
-        add_to_every_row(cluster).await;
-        cluster.sim.sleep(RESOLVING).await;
-        let before = count(cluster).await;
-        cluster.crash(&whole[..2]);
-        cluster.start(&[whole[0], whole[2]]);
-        cluster.sim.sleep(A_WHILE).await;
-        cluster.settled().await;
-        cluster.admin().vouch_for_all().await.unwrap();
-        assert_eq!(count(cluster).await, before);
-    });
-}
-
-#[test]
-fn the_file_has_no_commit_that_stands() {
-    tell_catching(&["list-a-commit-that-stands"], async |cluster| {
-        let (whole, mut file) = keep_later_without_a_sound_node(cluster).await;
-        add_to_every_row(cluster).await;
-        cluster.start(&whole[2..]);
-        cluster.settled().await;
-        file.extend(recover(cluster, true).await);
-        assert!(file.is_empty(), "{file:?}");
-    });
-}
-
-#[test]
-fn a_lost_historys_copy_gives_way_though_both_other_holders_restart_as_the_fence_goes_up() {
-    tell_catching(&["take-doubters-for-lost"], async |cluster| {
-        leave_a_commit_to_one_copy(cluster, None, true).await;
-        let later = "INSERT INTO t SELECT id, 5 FROM generate_series(21, 40) id";
-        cluster.connect().await.query(later).await.unwrap();
-        cluster.sim.sleep(RESOLVING).await;
-        cluster.crash(&DATA[1..]);
-        let (admin, address) = (cluster.admin(), cluster.machine(DATA[0]).address());
-        let bring_back = async {
-            let awaits_recover = |why: String| why.contains("`ledgerline recover`");
-            while (admin.report(&address).await)
-                .is_none_or(|it| it.starting.is_some_and(awaits_recover))
-            {
-                cluster.sim.sleep(RESOLVING / 20).await;
-            }
-            cluster.start(&DATA[1..]);
-        };
-        let mut file = Vec::new();
-        let first = admin.recover(Later::Keep(&mut file), |it| it.evicted.is_empty());
-        if join(first, bring_back).await.0.is_err() {
-            cluster.settled().await;
-            file = recover(cluster, true).await;
-        }
-        assert_lists_each_row_once(&file);
-        assert_eq!(count(cluster).await, [40, 120]);
     });
 }

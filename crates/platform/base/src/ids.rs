@@ -96,7 +96,7 @@ impl GroupId {
     /// Not a Raft group: the corner of the log where a node notes whose demoted members may have voted.
     pub const REINSTATEMENTS: Self = Self(6);
     /// Not a Raft group: the corner of the store where a data node keeps a lost history's copies, and
-    /// that of the log where it notes that it has yet to set them aside.
+    /// that of the log where it notes that its replicas are in quarantine.
     pub const SET_ASIDE: Self = Self(7);
     const FIRST_SHARD: u32 = 16;
 

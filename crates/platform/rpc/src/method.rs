@@ -121,6 +121,8 @@ pub enum Method {
     SetAside = 156,
     SetAsideDiscards = 157,
     SetAsideListed = 158,
+    Detain = 231,
+    Release = 232,
 
     // From an operator who finalizes an upgrade: to each node with a disk, and then to the map's leader.
     MarkFormat = 79,
@@ -198,6 +200,8 @@ impl Method {
                 | Self::SetAside
                 | Self::SetAsideDiscards
                 | Self::SetAsideListed
+                | Self::Detain
+                | Self::Release
         )
     }
 

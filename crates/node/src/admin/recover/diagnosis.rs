@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use base::{GroupId, ShardId, Timestamp};
 use multiraft::{Position, Remnant};
 use placement::{
-    ClusterMap, Finding, LostMaps, NodeInfo, Prognosis, Role, ShardInfo, ShardReport, Standing,
-    Survey, offer_old_copies,
+    ClusterMap, Finding, Incarnation, LostMaps, NodeInfo, Prognosis, Role, ShardInfo, ShardReport,
+    Standing, Survey, offer_old_copies,
 };
 
 use super::{RecoverError, RecoveryPlan, moment};
@@ -22,6 +22,8 @@ pub(super) struct Scene<'a> {
     /// The groups that could be forcibly recovered now, each with its survivor.
     pub last_copies: Vec<(&'a Finding<'a>, &'a NodeInfo)>,
     pub lost_maps: Option<LostMaps>,
+    /// The fence names the oracle as a last copy, so data nodes start without asking it about their history.
+    pub is_oracle_fenced: bool,
 }
 
 impl<'a> Scene<'a> {
@@ -32,6 +34,7 @@ impl<'a> Scene<'a> {
         findings: &'a [Finding<'a>],
         done: &BTreeSet<GroupId>,
         lost_maps: Option<LostMaps>,
+        incarnation: &Incarnation,
     ) -> Self {
         let mut scene = Self {
             survey,
@@ -39,9 +42,11 @@ impl<'a> Scene<'a> {
             findings,
             last_copies: Vec::new(),
             lost_maps,
+            is_oracle_fenced: incarnation.last_copies.contains_key(&GroupId::ORACLE),
         };
         let is_clear = |it: &Finding<'_>| it.prognosis != Prognosis::Unclear;
-        let sees_shards = scene.is_map_led() && scene.shards().all(is_clear);
+        let sees_shards =
+            scene.is_map_led() && scene.shards().all(is_clear) && !scene.has_suspects();
         for finding in findings.iter().filter(|it| !done.contains(&it.group)) {
             if let Prognosis::LastCopy(survivor) = finding.prognosis
                 && (sees_shards || finding.group.shard().is_none())
@@ -90,13 +95,16 @@ impl<'a> Scene<'a> {
     }
 
     /// A shard's holders save the map before they act on it, so one of them must be asked for it.
+    /// Nor may all of a shard's holders be evicted for their silence.
     pub(super) fn check_witnesses(&self) -> Result<(), RecoverError> {
-        if !self.is_last_copy(GroupId::MAP) {
-            return Ok(());
-        }
+        let refusal = match self.is_last_copy(GroupId::MAP) {
+            true => RecoverError::Unwitnessed,
+            false if self.silent_nodes().is_empty() => return Ok(()),
+            false => RecoverError::WouldEvictAShard,
+        };
         // An oracle that has restarted may not even have applied the layout.
         if self.survey.reports.keys().all(|it| it.role != Role::Data) {
-            return Err(RecoverError::Unwitnessed("the data nodes".into()));
+            return Err(refusal("the data nodes".into()));
         }
         let is_heard = |node| self.survey.of(self.map.node(node)).is_some();
         let mut shards = self.map.shards().iter();
@@ -105,7 +113,7 @@ impl<'a> Scene<'a> {
         };
         let holders = Vec::from_iter(shard.holders().map(|it| self.map.node(it).name.as_str()));
         let holders = format!("{}, which hold shard {}", holders.join(", "), shard.id);
-        Err(RecoverError::Unwitnessed(holders))
+        Err(refusal(holders))
     }
 
     /// Whether a shard has yet to be moved back to copies that may be its best. They would be erased
@@ -132,7 +140,7 @@ impl<'a> Scene<'a> {
         Ok(is_any)
     }
 
-    fn has_started(&self, node: &NodeInfo) -> bool {
+    pub(super) fn has_started(&self, node: &NodeInfo) -> bool {
         self.survey.of(node).is_some_and(|it| it.starting.is_none())
     }
 

@@ -41,6 +41,16 @@ pub enum RecoverError {
     )]
     Unwitnessed(String),
     #[error(
+        "this recovery must evict every data node that does not answer, and a shard would be left with no replica\n\
+         hint: start {0}. If the disks of all of them are lost, start one on an empty data directory"
+    )]
+    WouldEvictAShard(String),
+    #[error(
+        "{0} may have commits that the oracles have lost, and runs an earlier release than this command\n\
+         hint: start it with this release, and run this again"
+    )]
+    OldRelease(String),
+    #[error(
         "shard {0} has split, and no node that is running has a cluster map that says so\n\
          hint: its child's rows are in the folders of the data nodes that are down; keep those"
     )]

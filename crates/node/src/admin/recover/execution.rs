@@ -1,22 +1,28 @@
 //! Runs a recovery in rounds. Each takes a survey, asks the operator about anything new in the plan, and
 //! takes the next steps.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use base::{GroupId, Instant, Timestamp};
+use base::{Address, GroupId, Instant, Timestamp};
+use futures_util::future::join_all;
 use multiraft::ForcedRecovery;
 use placement::messages::{Recover, TIMEOUT};
-use placement::{
-    ClusterMap, Finding, Incarnation, LostMaps, NodeInfo, Prognosis, Standing, Survey,
-};
+use placement::{ClusterMap, Finding, Incarnation, LostMaps, NodeInfo, Prognosis, Report, Survey};
 
 use super::diagnosis::{Scene, is_sending_rows_to_a_child};
 use super::fence::Fence;
 use super::moment::{self, Judgement};
 use super::overlap::Overlaps;
+use super::suspects::Suspect;
 use super::{Later, Loss, RecoverError, RecoveryPlan, export, fork, lost_maps};
 use crate::admin::vouch::{PAUSE, RECOVERY_TIMEOUT, Word, is_all_led, what_waits};
 use crate::admin::{Admin, VouchError};
+use crate::quarantine::{Detain, Release};
+
+/// How long a data node that this run has heard must be silent, before the operator is asked to evict it.
+/// It spares a node that is only restarting. No choice between replicas depends on it.
+const SILENCE: Duration = Duration::from_secs(10);
 
 /// One run of the command.
 struct Recovery<'a, Confirm> {
@@ -33,6 +39,10 @@ struct Recovery<'a, Confirm> {
     slots_seen: Option<Vec<base::SlotRange>>,
     /// The last moment of which every shard then had every commit.
     whole_at: Option<Timestamp>,
+    /// When a survey of this run last had a report of each node.
+    last_heard: BTreeMap<Address, Instant>,
+    /// When a survey last showed a suspect, waiting or setting its replicas aside.
+    last_suspect_seen: Instant,
     deadline: Instant,
 }
 
@@ -46,7 +56,9 @@ impl Admin {
         later: Later<'_>,
         confirm: impl FnMut(&RecoveryPlan) -> bool,
     ) -> Result<RecoveryPlan, RecoverError> {
+        let began = self.host.now();
         let word = self.take_word().await.map_err(VouchError::from)?;
+        let last_heard = word.heard().map(|it| (it.clone(), began)).collect();
         let mut recovery = Recovery {
             admin: self,
             confirm,
@@ -60,15 +72,15 @@ impl Admin {
             done: BTreeSet::new(),
             slots_seen: None,
             whole_at: None,
+            last_heard,
+            last_suspect_seen: began,
             deadline: self.host.now() + RECOVERY_TIMEOUT,
         };
         let (mut fence, mut overlaps) = (None, Overlaps::default());
         loop {
             let began = self.host.now();
             let survey = self.survey().await.map_err(VouchError::from)?;
-            if is_sending_rows_to_a_child(&survey) || lost_maps::is_setting_aside(&survey) {
-                recovery.renew_timeout();
-            }
+            recovery.note(&survey, began);
             let is_late = began > recovery.deadline;
             if let Some(map) = &survey.map
                 && let fence = fence.get_or_insert_with(|| Fence::new(&self.host, map))
@@ -80,14 +92,10 @@ impl Admin {
                 if lost_maps.is_some() {
                     fork::renew(&survey, map, &mut findings[0]);
                 }
-                let must_leap = !recovery.done.contains(&GroupId::MAP);
-                fork::mark(
-                    &survey,
-                    map,
-                    (fence.incarnation(), must_leap),
-                    &mut findings,
-                );
-                let scene = Scene::new(&survey, map, &findings, &recovery.done, lost_maps);
+                let (incarnation, done) = (fence.incarnation(), &recovery.done);
+                let must_leap = !done.contains(&GroupId::MAP);
+                fork::mark(&survey, map, (incarnation, must_leap), &mut findings);
+                let scene = Scene::new(&survey, map, &findings, done, lost_maps, incarnation);
                 if recovery.go_round(&scene, fence, is_late).await? {
                     if recovery.agreed.loss == Some(Loss::InPart) {
                         self.reclaim_dropped_storage(recovery.whole_at).await;
@@ -142,6 +150,18 @@ impl Admin {
 }
 
 impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
+    /// Notes who answered the survey that `began`, and gives more time to any work that is under way.
+    fn note(&mut self, survey: &Survey, began: Instant) {
+        let heard = survey.reports.keys().map(|it| (it.address.clone(), began));
+        self.last_heard.extend(heard);
+        if survey.reports.values().any(|it| Suspect::of(it).is_some()) {
+            self.last_suspect_seen = began;
+        }
+        if is_sending_rows_to_a_child(survey) || Suspect::SettingAside.is_any_in(survey) {
+            self.renew_timeout();
+        }
+    }
+
     /// A node may bring one at any time, so the map may have to leap again.
     async fn find_lost_maps(
         &mut self,
@@ -171,11 +191,15 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
             self.admin.reopen(fence, &scene.lost_groups()).await?;
             return Ok(true);
         }
+        scene.check_releases()?;
+        if scene.awaits_a_declaration() || self.may_a_silent_node_return(scene) {
+            return Ok(false);
+        }
         scene.check_witnesses()?;
         if fork::is_reported(scene.survey) {
             return self.take_in_a_fork(scene, fence).await.map(|()| false);
         }
-        if scene.awaits_old_copies(&self.done, is_late)? {
+        if !scene.has_suspects() && scene.awaits_old_copies(&self.done, is_late)? {
             return Ok(false);
         }
         let is_resumed = fence.is_up() && !self.agreed.is_under_way();
@@ -189,7 +213,8 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
             self.renew_timeout();
             return Ok(false);
         }
-        match scene.outcome(&self.agreed, is_late) {
+        let outcome = scene.outcome(&self.agreed, is_late);
+        match outcome.filter(|_| !scene.has_suspects()) {
             Some(Ok(())) => self.conclude(scene, fence).await,
             // The shards that have a copy need not wait for one that has none.
             Some(Err(error)) if fence.is_up() && scene.has_heard_every_group() => {
@@ -207,6 +232,22 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
             }
             None => Ok(false),
         }
+    }
+
+    fn may_a_silent_node_return(&self, scene: &Scene<'_>) -> bool {
+        let silent = scene.silent_nodes().into_iter();
+        let mut last_heard = silent.filter_map(|it| self.last_heard.get(&it.address));
+        last_heard.any(|it| self.admin.host.now() < *it + SILENCE)
+    }
+
+    /// Whether a suspect has yet to set its replicas aside, and is doing so or may only be restarting.
+    /// One that stays down keeps its mark, and waits for another run.
+    fn awaits_a_suspect(&self, scene: &Scene<'_>) -> bool {
+        let mut suspects =
+            (scene.data_nodes()).filter(|it| self.agreed.suspects.contains(&it.name));
+        Suspect::SettingAside.is_any_in(scene.survey)
+            || self.admin.host.now() < self.last_suspect_seen + SILENCE
+                && suspects.any(|it| !scene.has_started(it))
     }
 
     async fn has_only_copies_to_list(&self, scene: &Scene<'_>, fence: &Fence) -> bool {
@@ -232,13 +273,15 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
         }
         let plan = RecoveryPlan {
             has_forked: true,
-            likely_cut: (!is_gone).then_some(moment),
+            likely_cut: (!is_gone).then(|| scene.likely_cut_after_a_fork(moment)),
             ..scene.plan()
         };
         if self.agreed.add(plan, &mut self.confirm)? {
             self.renew_timeout();
         } else if scene.is_map_led() {
-            fork::note(scene.survey, fence, &scene.findings[1], moment).await;
+            if self.evict(scene).await && detain_suspects(scene, fence, Some(moment)).await {
+                fork::note(scene.survey, fence, &scene.findings[1], moment).await;
+            }
         } else {
             self.take_next_steps(scene, fence).await;
         }
@@ -265,15 +308,16 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
         let (admin, survey) = (self.admin, scene.survey);
         let mut recorded = None;
         if scene.is_map_led() {
-            let lost = scene.last_copies.iter().flat_map(|(it, _)| &it.down);
-            let unevicted = Vec::from_iter(lost.filter(|it| it.standing != Standing::Evicted));
-            for node in &unevicted {
-                let _shown_by_the_next_survey = admin.stand(survey, node, Standing::Evicted).await;
-            }
             let ends =
                 (scene.last_copies.iter()).map(|(it, node)| (it.group, scene.end_of(it, node)));
-            if !unevicted.is_empty() || !fence.raise(survey, ends.collect()).await {
+            let may_go_on = self.evict(scene).await
+                && detain_suspects(scene, fence, fence.incarnation().fork()).await
+                && fence.raise(survey, ends.collect()).await;
+            if !may_go_on {
                 return;
+            }
+            if scene.has_suspects() {
+                return self.release_suspects(scene, fence).await;
             }
             // Only an oracle that has lost nothing can show that a copy has kept up.
             if !fence
@@ -305,13 +349,49 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
         }
     }
 
+    /// Evicts the nodes that the operator has given up, and that are still down. Returns whether the
+    /// survey showed all of them as evicted already.
+    async fn evict(&self, scene: &Scene<'_>) -> bool {
+        let lost = scene.last_copies.iter().flat_map(|(it, _)| &it.down);
+        let is_given_up = |it: &&NodeInfo| {
+            self.agreed.evicted.contains(&it.name) && scene.survey.of(it).is_none()
+        };
+        let nodes = lost.copied().chain(scene.map.members().filter(is_given_up));
+        let due = BTreeMap::from_iter(nodes.map(|it| (it.id, it)));
+        let due = Vec::from_iter(due.into_values().filter(|it| !scene.map.has_removed(it.id)));
+        for node in &due {
+            let standing = placement::Standing::Evicted;
+            let _shown_by_the_next_survey = self.admin.stand(scene.survey, node, standing).await;
+        }
+        due.is_empty()
+    }
+
+    /// Tells the suspects which shards go on from their replicas, once that can be chosen.
+    async fn release_suspects(&mut self, scene: &Scene<'_>, fence: &Fence) {
+        let Some(chosen) = scene.chosen_shards() else {
+            return;
+        };
+        let release = |node: &Report| {
+            let order = Release {
+                boot: node.boot,
+                map_version: scene.map.version(),
+                chosen: chosen.clone(),
+            };
+            fence.links.to(&node.profile.address).call(&order, TIMEOUT)
+        };
+        if (join_all(scene.suspects().map(release)).await).contains(&Ok(true)) {
+            self.renew_timeout();
+        }
+    }
+
     /// Decides what is discarded, and lifts the fence. Returns false if a node has kept it from that.
     async fn conclude(
         &mut self,
         scene: &Scene<'_>,
         fence: &mut Fence,
     ) -> Result<bool, RecoverError> {
-        if !fence.raise(scene.survey, [].into()).await || lost_maps::is_awaited(scene.survey) {
+        let is_fenced = fence.raise(scene.survey, [].into()).await;
+        if !is_fenced || self.awaits_a_suspect(scene) {
             return Ok(false);
         }
         let Some(set_aside) = export::find_set_aside(scene.survey, &fence.links).await else {
@@ -372,4 +452,14 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
     fn renew_timeout(&mut self) {
         self.deadline = self.admin.host.now() + RECOVERY_TIMEOUT;
     }
+}
+
+/// Has each suspect save that it is one. Returns whether all have, so that the evidence may be erased.
+async fn detain_suspects(scene: &Scene<'_>, fence: &Fence, parted: Option<Timestamp>) -> bool {
+    let detain = |node: &Report| {
+        let (boot, link) = (node.boot, fence.links.to(&node.profile.address));
+        link.call(&Detain { boot, parted }, TIMEOUT)
+    };
+    let answers = join_all(scene.suspects().map(detain)).await;
+    answers.into_iter().all(|it| it == Ok(true))
 }

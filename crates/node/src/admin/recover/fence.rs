@@ -63,11 +63,8 @@ impl Fence {
             let earliest = next.last_copies.entry(group).or_insert(end);
             *earliest = end.min(*earliest);
         }
-        if !self.is_up() && survey.map.is_some() {
+        if !self.is_up() {
             next.note_lossless_since(self.incarnation.lossless_since());
-        }
-        if survey.map.is_some() {
-            next.remember_fork();
         }
         if next != self.incarnation || !self.is_up() {
             next.generation = self.next_generation(survey, true);
@@ -84,12 +81,11 @@ impl Fence {
         next.forget_last_copies(
             next.last_copies.contains_key(&GroupId::ORACLE)
                 && !matches!(judgement, Judgement::Whole)
-                && survey.map.is_some()
                 && !base::planted!("leap-only-at-last-copies"),
         );
         match judgement {
             Judgement::Pending => unreachable!("a fence is lifted only once it is judged"),
-            Judgement::Whole if self.incarnation.lacks_witnesses() || survey.map.is_none() => {}
+            Judgement::Whole if self.incarnation.lacks_witnesses() => {}
             Judgement::Whole => next.note_lossless_since(self.incarnation.lossless_since()),
             Judgement::KeepLater => next.written_off = now,
             Judgement::GoBack(gap) => next.discard(gap),

@@ -23,13 +23,6 @@ pub(super) fn is_reported(survey: &Survey) -> bool {
     dissenters(survey).next().is_some()
 }
 
-/// Whether a dissenter holds a shard that others serve, and so will set its copy aside.
-pub(super) fn supersedes_a_copy(survey: &Survey, map: &ClusterMap) -> bool {
-    let dissents = |id| dissenters(survey).any(|it| it.profile == map.node(id).profile());
-    let is_served = |shard| survey.reports.values().any(|it| it.serves(shard));
-    (map.shards().iter()).any(|it| is_served(it.id) && it.holders().any(dissents))
-}
-
 /// The last moment that all histories share, which is zero if that cannot be told. `None` if a node has not said.
 pub(super) async fn find(survey: &Survey, fence: &Fence) -> Option<Timestamp> {
     let mut moments = Vec::from_iter(fence.incarnation().fork());

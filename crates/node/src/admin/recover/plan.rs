@@ -7,19 +7,19 @@ use std::time::Duration;
 use base::{GroupId, ShardId, Term, Timestamp};
 use multiraft::{ForcedRecovery, TERMS_LEAPT};
 use oracle::Recorded;
-use placement::{Finding, NodeInfo, Role};
+use placement::{Finding, NodeInfo};
 
 use super::diagnosis::Scene;
-use super::{Loss, RecoverError, fork};
+use super::{Loss, RecoverError};
 
 /// What an operator must agree to.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RecoveryPlan {
     pub groups: Vec<LastCopy>,
-    /// The names of the nodes that will be shut out for good.
+    /// The names of the nodes that will be evicted for good.
     pub evicted: BTreeSet<String>,
-    /// If the map is to be recovered, the data nodes that do not answer, and may have a newer one.
-    pub unheard: BTreeSet<String>,
+    /// The names of the data nodes that wait because their replicas may have diverged from the cluster's.
+    pub suspects: BTreeSet<String>,
     /// An earlier run has stopped the cluster, and did not finish.
     pub is_resumed: bool,
     /// Known only once every group has a leader, and present only if a last copy was behind.
@@ -54,7 +54,11 @@ pub struct LastCopy {
 
 impl RecoveryPlan {
     pub(super) fn is_under_way(&self) -> bool {
-        self.is_resumed || self.has_forked || self.lists_copies || !self.groups.is_empty()
+        self.is_resumed
+            || self.has_forked
+            || self.lists_copies
+            || !self.groups.is_empty()
+            || !self.suspects.is_empty()
     }
 
     /// Takes in whatever is new in `plan`, once that is confirmed. Returns whether anything was.
@@ -76,7 +80,7 @@ impl RecoveryPlan {
         let Self {
             groups,
             evicted,
-            unheard,
+            suspects,
             is_resumed,
             loss,
             changes,
@@ -93,7 +97,7 @@ impl RecoveryPlan {
         }
         self.groups.extend(groups);
         self.evicted.extend(evicted);
-        self.unheard.extend(unheard);
+        self.suspects.extend(suspects);
         self.is_resumed |= is_resumed;
         self.has_forked |= has_forked;
         self.sets_copies_aside |= sets_copies_aside;
@@ -108,7 +112,7 @@ impl RecoveryPlan {
         };
         self.groups.retain(|it| !is_agreed(it));
         self.evicted.retain(|it| !agreed.evicted.contains(it));
-        self.unheard.retain(|it| !agreed.unheard.contains(it));
+        self.suspects.retain(|it| !agreed.suspects.contains(it));
         self.has_forked &= !agreed.has_forked;
         self.sets_copies_aside &= !agreed.sets_copies_aside;
         self.loss.take_if(|it| Some(*it) == agreed.loss);
@@ -127,15 +131,13 @@ impl Scene<'_> {
             misses_commits: finding.misses_commits,
         };
         let lost = self.last_copies.iter().flat_map(|(it, _)| &it.down);
-        let is_unheard =
-            |it: &&NodeInfo| self.is_last_copy(GroupId::MAP) && self.survey.of(it).is_none();
-        let unheard = self.map.nodes_of(Role::Data).filter(is_unheard);
+        let evicted = lost.copied().chain(self.silent_nodes());
         RecoveryPlan {
             groups: self.last_copies.iter().map(describe).collect(),
-            evicted: lost.map(|it| it.name.clone()).collect(),
-            unheard: unheard.map(|it| it.name.clone()).collect(),
+            evicted: evicted.map(|it| it.name.clone()).collect(),
+            suspects: self.suspects().map(|it| it.profile.name.clone()).collect(),
             sets_copies_aside: (self.lost_maps.as_ref()).is_some_and(|it| !it.served.is_empty())
-                || fork::supersedes_a_copy(self.survey, self.map),
+                || self.superseded_shards().next().is_some(),
             ..RecoveryPlan::default()
         }
     }

@@ -129,6 +129,16 @@ impl SetAside {
         Ok(unlisted.map(|(name, _)| name).collect())
     }
 
+    /// Whether a whole copy of `group` was set aside for a history that had reached `moment`.
+    pub fn has_copy_from(&self, group: GroupId, moment: Timestamp) -> Result<bool, DiskError> {
+        for (name, label) in self.labels()? {
+            if name.group == group && label != Label::Begun && self.parted(name)? >= Some(moment) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Drops the copies that a crash or a full disk cut short. Their replicas have not been erased.
     pub async fn drop_unfinished(&self) -> Result<(), DiskError> {
         for (name, _) in self.labels()?.into_iter().filter(|it| it.1 == Label::Begun) {

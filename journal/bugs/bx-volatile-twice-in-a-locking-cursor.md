@@ -9,7 +9,7 @@ Status: mended
 
 A portal that is fetched in parts is opened by the same code. No release had this fault.
 
-**Cause.** Such a cursor locks its rows in a first pass when it is opened, and computes them again as they are fetched (`engine/src/execute/attempt.rs`).
+**Cause.** Such a cursor locks its rows in a first pass when it is opened, and computes them again as they are fetched (`engine/src/execute/read_committed.rs`).
 The first pass left out the select list, but not filters, sort keys, subqueries or WITH queries.
 
 **What was weighed.** The first pass could give back its session locks and settings, as a retried statement does. That cannot undo a draw or a released lock, and the second pass could still choose rows that the first had not locked.

@@ -81,7 +81,7 @@ def a_limit_stops_a_locking_sql_function_at_any_level_and_behind_a_filter(db):
 
 @case("promise")
 def a_limit_behind_a_filter_stops_a_sql_function_that_waits_for_rows_at_read_committed(db):
-    """Its query is read as a cursor, which `lock_when_opened` in crates/sql/engine/src/execute/attempt.rs locks whole."""
+    """Its query is read as a cursor, which `lock_when_opened` in crates/sql/engine/src/execute/read_committed.rs locks whole."""
     db.session()("CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (1), (2)")
     worker = db.session()
     worker(

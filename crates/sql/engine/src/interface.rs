@@ -14,7 +14,7 @@ use types::{SqlError, SqlState, Value};
 
 use crate::authorization::Clearance;
 use crate::effects::Effects;
-use crate::execute::{Attempt, Deferred, Draws, LateRows, Sequences, Watches};
+use crate::execute::{Deferred, Draws, LateRows, Sequences, Watches};
 use crate::variables::Variables;
 use crate::{Description, Prepared, ResultColumn};
 
@@ -55,8 +55,6 @@ pub struct SessionState {
     pub(crate) shield: crate::Shield,
     pub(crate) effects: Effects,
     pub(crate) replication: crate::replication::ReplicationState,
-    /// Lives while the running statement could be taken back, and begin again unseen.
-    pub(crate) attempt: Weak<Attempt>,
     /// Whether its transaction was opened by BEGIN, and so may stay open for long.
     pub(crate) is_in_block: bool,
     pub(crate) sequences: RefCell<Rc<Sequences>>,

@@ -379,6 +379,11 @@ impl Statement {
         if self.precedence.borrow().spares.is_empty() {
             return work.await;
         }
+        // Boxed, since a statement has spares only once it has lost a race.
+        Box::pin(self.watch_for_a_wait(work)).await
+    }
+
+    async fn watch_for_a_wait<F: Future>(&self, work: Pin<&mut F>) -> F::Output {
         let outer = Observer::current();
         let on_wait = || {
             outer.iter().for_each(Observer::tell);

@@ -12,10 +12,10 @@ use resources::{Budget, Share};
 use tokio::sync::{Mutex, MutexGuard};
 use types::{Selected, Selector, SqlError, Value};
 
-use super::attempt::write_basis_for;
 use super::gather::Gatherer;
 use super::kept::Kept;
 use super::locking::Locking;
+use super::read_committed::write_basis_for;
 use super::services::Services;
 use super::tuplestore::Tuplestore;
 use super::write::AfterStatementQueue;

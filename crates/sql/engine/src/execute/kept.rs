@@ -38,21 +38,14 @@ impl Spools {
 pub struct Kept {
     /// Of the subqueries that are not correlated, or not with the query directly around them.
     answers: Shared<usize, OnceCell<Rc<Answer>>>,
-    /// By common table.
-    spools: RefCell<HashMap<usize, Spools>>,
     /// By the identity of the node.
     probed: Shared<usize, Probed>,
-    described: Shared<u32, OnceCell<Rc<pg_catalog::Rows>>>,
     pub catalog_reads: super::catalog_reads::CatalogReads,
     /// Whether a fetch has had an effect that a fork of its stream would not have again.
     pub has_lasting_read: Cell<bool>,
     /// Whether any of its streams may be left before its end, as under a LIMIT.
     pub may_stop_early: Cell<bool>,
-    /// What `ledgerline.now()` gives.
-    pub oracle_time: OnceCell<base::Timestamp>,
     pub observations: std::cell::OnceCell<Box<super::services::Observations>>,
-    /// The working tables of recursive queries. A slot names one by its place.
-    rounds: RefCell<Vec<Weak<Vec<Row>>>>,
     /// What all of a cursor's streams have read ahead, which stays in memory between fetches.
     pub ahead_bytes: Option<Rc<Cell<usize>>>,
     /// Present for a cursor that locks rows.
@@ -61,9 +54,31 @@ pub struct Kept {
     pub held_bytes: resources::HeldBytes,
     /// Present for EXPLAIN ANALYZE.
     pub activities: Option<Box<Activities>>,
+    seldom: std::cell::OnceCell<Box<Seldom>>,
+}
+
+/// What few statements need. It is boxed, since a [`Kept`] is part of every statement's future.
+#[derive(Default)]
+struct Seldom {
+    /// By common table.
+    spools: RefCell<HashMap<usize, Spools>>,
+    /// The working tables of recursive queries. A slot names one by its place.
+    rounds: RefCell<Vec<Weak<Vec<Row>>>>,
+    /// The rows of system relations, by OID.
+    described: Shared<u32, OnceCell<Rc<pg_catalog::Rows>>>,
+    oracle_time: OnceCell<base::Timestamp>,
 }
 
 impl Kept {
+    fn seldom(&self) -> &Seldom {
+        self.seldom.get_or_init(Box::default)
+    }
+
+    /// What `ledgerline.now()` gives.
+    pub fn oracle_time(&self) -> &OnceCell<base::Timestamp> {
+        &self.seldom().oracle_time
+    }
+
     pub fn answer(&self, subquery: usize) -> Rc<OnceCell<Rc<Answer>>> {
         (self.answers.borrow_mut().entry(subquery).or_default()).clone()
     }
@@ -75,19 +90,25 @@ impl Kept {
     /// Has subqueries and common tables evaluated afresh.
     pub fn forget_results(&self) {
         self.answers.take();
-        self.spools.take();
+        self.seldom.get().inspect(|it| drop(it.spools.take()));
         self.probed.take();
     }
 
     pub fn spool(&self, common_table: usize, arguments: &[Value]) -> Rc<Mutex<Spool>> {
         let key = types::row::encode(arguments);
-        (self.spools.borrow_mut().entry(common_table).or_default()).get(key)
+        (self
+            .seldom()
+            .spools
+            .borrow_mut()
+            .entry(common_table)
+            .or_default())
+        .get(key)
     }
 
     /// Lets go of the spools of this table that have not been asked for lately. A reader that came
     /// back to one would run its query again, so that must have no effects.
     pub fn forget_old_spools(&self, common_table: usize) {
-        if let Some(spools) = self.spools.borrow_mut().get_mut(&common_table)
+        if let Some(spools) = self.seldom().spools.borrow_mut().get_mut(&common_table)
             && spools.young.len() >= SPOOLS_IN_A_GENERATION
         {
             spools.old.retain(|_, spool| Rc::strong_count(spool) > 1);
@@ -106,6 +127,7 @@ impl Kept {
 
     pub fn described(&self, relation: pg_catalog::Relation) -> Rc<OnceCell<Rc<pg_catalog::Rows>>> {
         (self
+            .seldom()
             .described
             .borrow_mut()
             .entry(relation.oid())
@@ -115,7 +137,7 @@ impl Kept {
 
     /// A value by which [`Kept::round`] finds these rows, for as long as the caller keeps them.
     pub fn name_round(&self, rows: &Rc<Vec<Row>>) -> Value {
-        let rounds = &mut *self.rounds.borrow_mut();
+        let rounds = &mut *self.seldom().rounds.borrow_mut();
         let free = rounds.iter().position(|it| it.strong_count() == 0);
         let place = free.unwrap_or_else(|| {
             rounds.push(Weak::new());
@@ -129,6 +151,10 @@ impl Kept {
         let Value::Integer(place) = name else {
             return None;
         };
-        self.rounds.borrow().get(*place as usize)?.upgrade()
+        self.seldom()
+            .rounds
+            .borrow()
+            .get(*place as usize)?
+            .upgrade()
     }
 }

@@ -1,6 +1,5 @@
 //! Carries out plans in a transaction. This is the only part of the engine that waits.
 
-mod attempt;
 mod catalog_reads;
 mod context;
 mod cursor;
@@ -14,7 +13,9 @@ mod kept;
 mod locking;
 mod memory;
 mod permitted;
+mod read_committed;
 mod routine;
+mod runner;
 mod services;
 mod stream;
 mod subquery;
@@ -33,12 +34,11 @@ use catalog_store::{Catalogs, Occupancy};
 use coordinator::{Coordinator, Transaction};
 use types::SqlError;
 
-pub use attempt::{Attempt, MAX_OTHER_CONFLICTS, may_meet_stale_rows, unless_mixed};
 pub use context::{Context, Parameters, Row, Run};
 pub use cursor::{Bookmark, Held, Reading, Unfetched};
 pub use permitted::Permitted;
-pub use resources::spill::Sorter;
 pub use routine::{Calls, ClientCursor, Loan, LogPlace, Remainder, SavedCalls};
+pub use runner::{Admitted, Holdback, Issuer, Runnable, Runner, Snapshot};
 pub use services::{BlindDraws, Draws, Sequences, Services, Tally};
 
 pub use stream::Stream;
@@ -46,7 +46,7 @@ pub use template::{Follower, Unexpected};
 pub use watch::{SavepointNumber, Watches};
 pub use write::{Deferred, LateRows, Loader};
 
-use crate::{Audience, CommandTag, Failure, Invocation, RowSink, SessionState, Settings};
+use crate::{Audience, CommandTag, Failure, RowSink, SessionState, Settings};
 use catalog::Namespace;
 use parser::ast::Statement;
 use planner::{Picks, Root};
@@ -70,15 +70,15 @@ pub struct Executor {
 }
 
 impl Executor {
+    /// Carries out one run of a client's `statement`, to its end.
     pub async fn run(
         &self,
-        plan: &Permitted,
-        invocation: Invocation<'_>,
+        statement: &Statement,
+        Admitted { plan, parameters }: &Admitted,
+        session_state: &SessionState,
         txn: &mut Transaction,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
-        let statement = invocation.prepared.statement();
-        let (parameters, session_state) = (invocation.parameters, invocation.session_state);
         if let Some(columns) = &plan.description.columns {
             sink.columns(columns);
         }
@@ -128,20 +128,6 @@ impl Executor {
                 })
             }
         }
-    }
-
-    /// Fails if a parameter or a literal breaks its domain.
-    pub async fn check_inputs(
-        &self,
-        plan: &Permitted,
-        parameters: &std::sync::Arc<[types::Value]>,
-        session_state: &SessionState,
-        txn: &mut Transaction,
-    ) -> Result<(), Failure> {
-        let run = Run::new(plan, parameters, txn);
-        let cx = Context::new(self, session_state, &run, txn);
-        cx.evaluate_alone(&plan.input_checks, parameters).await?;
-        Ok(())
     }
 
     /// The commit timestamp, or `None` if the transaction wrote nothing.

@@ -33,7 +33,6 @@ impl Context<'_> {
             store.batches.push(rows);
             return self.hold(&mut store.share, store.bytes);
         }
-        self.note_if_final();
         sink.restyle(self.session_state.variables.style());
         sink.define_by(&self.run.catalog);
         sink.rows(rows).await

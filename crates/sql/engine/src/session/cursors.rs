@@ -8,15 +8,19 @@ use std::sync::Arc;
 use base::TableId;
 use catalog::Catalog;
 use catalog_store::Draft;
+use coordinator::Transaction;
 use pg_catalog::OpenCursor;
+use planner::Root;
 use types::{SqlError, SqlState, Value};
 
+use super::statement::ClientStatement;
 use super::{Block, SavepointNumber, Session};
 use crate::effects::Effect;
-use crate::engine::Admitted;
-use crate::execute::{ClientCursor, Loan, Remainder, Unfetched};
+use crate::execute::{
+    Admitted, ClientCursor, Executor, Holdback, Loan, Remainder, Run, Snapshot, Unfetched,
+};
 use crate::interface::Nowhere;
-use crate::{Failure, Invocation, Origin, Prepared, ResultColumn, RowSink};
+use crate::{Failure, Origin, Prepared, ResultColumn, RowSink, SessionState};
 use parser::ast::{Declare, Motion, Statement};
 
 /// Dropping it closes it.
@@ -41,7 +45,7 @@ pub struct Cursor {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum FirstFetch {
+enum FirstFetch {
     AtOnce,
     Later,
 }
@@ -119,6 +123,21 @@ impl Cursor {
     /// The engine does not count rows that take so little, but a session may keep a thousand cursors.
     pub const UNCOUNTED_BYTES: usize = 64 << 10;
 
+    fn new(columns: Vec<ResultColumn>, rows: Unfetched, stores: Vec<TableId>) -> Self {
+        Self {
+            columns,
+            parameter_bytes: 0,
+            rows: Some(rows).into(),
+            has_outlasted_transaction: Cell::default(),
+            position: Cell::default(),
+            is_on_a_row: Cell::default(),
+            is_closed: Rc::default(),
+            definitions: None,
+            stores,
+            _listing: None,
+        }
+    }
+
     pub fn has_outlasted_transaction(&self) -> bool {
         self.has_outlasted_transaction.get()
     }
@@ -130,6 +149,35 @@ impl Cursor {
     fn take_rows(&self) -> Result<Unfetched, SqlError> {
         let ended = || SqlError::new(SqlState::INVALID_CURSOR_NAME, "the cursor has been closed");
         self.rows.take().ok_or_else(ended)
+    }
+
+    /// Whether its statement has yet to run, as one that writes does at its first fetch.
+    fn is_unstarted(&self) -> bool {
+        let rows = self.rows.take();
+        let is_unstarted = matches!(rows, Some(Unfetched::Unstarted(_)));
+        self.rows.set(rows);
+        is_unstarted
+    }
+
+    /// Passes over some rows, sends `sink` up to `to_take` more, and counts those. A failure closes it.
+    async fn read(
+        &self,
+        executor: &Executor,
+        (to_pass, to_take): (u64, u64),
+        (session_state, mut txn): (&SessionState, Option<&mut Transaction>),
+        sink: &mut impl RowSink,
+    ) -> Result<u64, Failure> {
+        let mut rows = self.take_rows()?;
+        sink.columns(&self.columns);
+        let within = (session_state, txn.as_deref_mut());
+        let passed = rows.fetch(executor, to_pass, within, &mut Nowhere).await?;
+        let taken = (rows.fetch(executor, to_take, (session_state, txn), sink)).await?;
+        self.rows.set(Some(rows));
+        if to_take > 0 {
+            self.position.update(|row| row + passed + taken);
+            self.is_on_a_row.set(taken == to_take);
+        }
+        Ok(taken)
     }
 
     /// How many rows to pass over, and how many to take after those.
@@ -191,6 +239,48 @@ fn stores_of(plan_context: &planner::PlanContext) -> Vec<TableId> {
     locked.chain(plan_context.read.iter().copied()).collect()
 }
 
+impl ClientStatement<'_> {
+    /// One run of a query that is to be a cursor. Gives its catalog too, unless it has been read whole.
+    async fn open(
+        &mut self,
+        Admitted { plan, parameters }: &Admitted,
+        declare: Option<&Declare>,
+        first_fetch: FirstFetch,
+    ) -> Result<(Cursor, Option<Rc<Catalog>>), Failure> {
+        let ((Root::Query(query), Some(columns)) | (Root::Declare(query, columns), None)) =
+            (&plan.root, &plan.description.columns)
+        else {
+            return Err(SqlError::internal("only a query can be a cursor").into());
+        };
+        let (executor, session_state) = (self.engine.executor(), self.invocation.session_state);
+        let style = session_state.variables.style_name();
+        let new_run = |txn: &Transaction| Run::new(plan, parameters, txn);
+        let reading =
+            (executor.start_reading((plan, query), new_run, session_state, self.txn)).await?;
+        let is_held = declare.is_some_and(|declare| declare.is_held);
+        if first_fetch == FirstFetch::Later && !is_held {
+            reading.date_now().await?;
+        }
+        let rows = match is_held {
+            true => Unfetched::Held((executor.read_whole(reading, session_state, self.txn)).await?),
+            false => Unfetched::Streaming(Box::new(reading)),
+        };
+        // PostgreSQL too reads a write whole, and a cursor whose transaction ends at once.
+        let is_due =
+            plan.plan_context.has_writes() || declare.is_some() && !session_state.is_in_block;
+        if !is_due && style != session_state.variables.style_name() {
+            let feature = "setting TimeZone or IntervalStyle in a cursor that is read ahead";
+            return Err(SqlError::unsupported(feature).into());
+        }
+        let cursor = Cursor {
+            parameter_bytes: parameters.iter().map(Value::size_bytes).sum(),
+            ..Cursor::new(columns.clone(), rows, stores_of(&plan.plan_context))
+        };
+        let catalog = (!is_held).then(|| plan.plan_context.catalog.clone());
+        Ok((cursor, catalog))
+    }
+}
+
 impl Session {
     /// Starts a SELECT or a DECLARE. After an error, as after one from [`Session::execute`].
     pub async fn open(
@@ -219,90 +309,64 @@ impl Session {
                 .catalogs
                 .check_room_to_keep(self.session_state.login.oid, &self.session_state.draft)?;
         }
-        self.ready_to_open(prepared).await?;
-        let holdings = self.session_state.locks.holdings();
-        let outcome = (self.open_with_restarts((prepared, origin), parameters, declare)).await;
-        self.session_state.leave_no_lock(outcome, holdings).await
+        let snapshot = self.ready_to_open(prepared).await?;
+        let execute = async |it: &mut ClientStatement<'_>,
+                             admitted: &Admitted,
+                             _: &mut Holdback<'_, Nowhere>| {
+            it.open(admitted, declare, FirstFetch::Later).await
+        };
+        let mut runner = self.runner((prepared, origin), parameters);
+        let (cursor, catalog) = runner.run(snapshot, &mut Nowhere, execute).await?;
+        Ok(self.keep_cursor(cursor, catalog, declare))
     }
 
-    pub(super) async fn ready_to_open(&mut self, prepared: &Prepared) -> Result<(), Failure> {
+    /// Starts a SELECT, sends `sink` up to `wanted` of its rows, and counts them. Its client has seen
+    /// nothing of it until then, so it can be retried like any other statement.
+    pub async fn open_and_fetch<K: RowSink>(
+        &mut self,
+        query: (&Prepared, Origin<'_>),
+        parameters: &Arc<[Value]>,
+        wanted: u64,
+        sink: &mut K,
+    ) -> Result<(Rc<Cursor>, u64), Failure> {
+        let snapshot = self.ready_to_open(query.0).await?;
+        let execute = async |it: &mut ClientStatement<'_>,
+                             admitted: &Admitted,
+                             sink: &mut Holdback<'_, K>| {
+            let (cursor, catalog) = it.open(admitted, None, FirstFetch::AtOnce).await?;
+            let within = (it.invocation.session_state, Some(&mut *it.txn));
+            let fetching = cursor.read(it.engine.executor(), (0, wanted), within, sink);
+            let count = fetching.await?;
+            Ok((cursor, catalog, count))
+        };
+        let mut runner = self.runner(query, parameters);
+        let (cursor, catalog, count) = runner.run(snapshot, sink, execute).await?;
+        Ok((self.keep_cursor(cursor, catalog, None), count))
+    }
+
+    async fn ready_to_open(&mut self, prepared: &Prepared) -> Result<Snapshot, Failure> {
         self.start(prepared.statement())?;
         self.speculation_state.turn_ordinary()?;
-        self.take_snapshot().await
+        self.ready_transaction().await
     }
 
-    pub(super) async fn admitted_plan(
+    /// Makes `cursor` one of the transaction's. `catalog` is what its query will go on reading in.
+    fn keep_cursor(
         &mut self,
-        (prepared, origin): (&Prepared, Origin<'_>),
-        parameters: &Arc<[Value]>,
-    ) -> Result<Admitted, Failure> {
-        let transaction = self.transaction.as_mut().expect("it has a snapshot");
-        let invocation = Invocation {
-            prepared,
-            origin,
-            parameters,
-            session_state: &self.session_state,
-        };
-        self.engine.admitted_plan_for(invocation, transaction).await
-    }
-
-    pub(super) async fn open_plan(
-        &mut self,
-        plan: Admitted,
+        mut cursor: Cursor,
+        catalog: Option<Rc<Catalog>>,
         declare: Option<&Declare>,
-        first_fetch: FirstFetch,
-    ) -> Result<Rc<Cursor>, Failure> {
-        let transaction = self.transaction.as_mut().expect("it has a snapshot");
-        let style = self.session_state.variables.style_name();
-        let (reading, columns) = self
-            .engine
-            .open(&plan, &self.session_state, transaction)
-            .await?;
-        let executor = self.engine.executor();
-        let is_held = declare.is_some_and(|declare| declare.is_held);
-        if first_fetch == FirstFetch::Later && !is_held {
-            reading.date_now().await?;
-        }
-        let rows = match is_held {
-            true => Unfetched::Held(
-                executor
-                    .read_whole(reading, &self.session_state, transaction)
-                    .await?,
-            ),
-            false => Unfetched::Streaming(Box::new(reading)),
-        };
-        // PostgreSQL too reads a write whole, and a cursor whose transaction ends at once.
-        let is_due = plan.0.plan_context.has_writes()
-            || declare.is_some() && !self.session_state.is_in_block;
-        if !is_due && style != self.session_state.variables.style_name() {
-            let feature = "setting TimeZone or IntervalStyle in a cursor that is read ahead";
-            return Err(SqlError::unsupported(feature).into());
-        }
-        let definitions = matches!(rows, Unfetched::Streaming(_)).then(|| {
-            (self.cursors).next_definitions(
-                &plan.0.plan_context.catalog,
-                &self.session_state.draft.borrow(),
-            )
-        });
-        let is_closed = Rc::<Cell<bool>>::default();
-        let cursor = Rc::new(Cursor {
-            definitions,
-            stores: stores_of(&plan.0.plan_context),
-            columns,
-            rows: Some(rows).into(),
-            has_outlasted_transaction: Cell::default(),
-            parameter_bytes: plan.1.iter().map(Value::size_bytes).sum(),
-            position: Cell::default(),
-            is_on_a_row: Cell::default(),
-            is_closed: is_closed.clone(),
-            _listing: declare.map(|declare| self.list(declare, is_closed)),
-        });
+    ) -> Rc<Cursor> {
+        cursor.definitions = catalog
+            .map(|it| (self.cursors).next_definitions(&it, &self.session_state.draft.borrow()));
+        cursor._listing = declare.map(|declare| self.list(declare, cursor.is_closed.clone()));
+        let cursor = Rc::new(cursor);
         self.cursors.0.retain(|other| other.strong_count() > 0);
         self.cursors.0.push(Rc::downgrade(&cursor));
         if let Some(declare) = declare {
             self.offer_to_routines(&declare.name, &cursor);
         }
-        Ok(cursor)
+        cursor
     }
 
     /// Takes over the cursor of this name, if a routine has left one open. With it comes the last
@@ -314,22 +378,9 @@ impl Session {
             Remainder::Unstarted(it) => (None, Unfetched::Unstarted(it)),
             Remainder::Unread(it) => (Some(it.plan_context().clone()), Unfetched::Streaming(it)),
         };
-        let draft = self.session_state.draft.borrow();
-        let cursor = Rc::new(Cursor {
-            definitions: (plan_context.as_ref())
-                .map(|it| self.cursors.next_definitions(&it.catalog, &draft)),
-            stores: plan_context.as_deref().map(stores_of).unwrap_or_default(),
-            columns,
-            rows: Some(rows).into(),
-            has_outlasted_transaction: Cell::default(),
-            parameter_bytes: 0,
-            position: Cell::default(),
-            is_on_a_row: Cell::default(),
-            is_closed: Rc::default(),
-            _listing: None,
-        });
-        self.cursors.0.retain(|other| other.strong_count() > 0);
-        self.cursors.0.push(Rc::downgrade(&cursor));
+        let stores = plan_context.as_deref().map(stores_of).unwrap_or_default();
+        let catalog = plan_context.map(|it| it.catalog.clone());
+        let cursor = self.keep_cursor(Cursor::new(columns, rows, stores), catalog, None);
         self.offer_to_routines(name, &cursor);
         Some((cursor, opened_after))
     }
@@ -377,20 +428,14 @@ impl Session {
         if has_composites && cursor.definitions.is_none() {
             sink.define_by(&Box::pin(self.todays_catalog()).await?);
         }
-        let mut rows = cursor.take_rows()?;
-        sink.columns(&cursor.columns);
-        let holdings = self.session_state.locks.holdings();
-        let outcome = match self.read(&mut rows, to_pass, &mut Nowhere).await {
-            Ok(passed) => (self.read(&mut rows, to_take, sink).await).map(|it| (passed, it)),
-            Err(failure) => Err(failure),
-        };
-        let (passed, taken) = self.session_state.leave_no_lock(outcome, holdings).await?;
-        cursor.rows.set(Some(rows));
-        if to_take > 0 {
-            cursor.position.update(|row| row + passed + taken);
-            cursor.is_on_a_row.set(taken == to_take);
+        if cursor.is_unstarted() {
+            self.session_state.stores_in_use = self.cursors.stores();
+            self.describe_statement();
         }
-        Ok(taken)
+        let holdings = self.session_state.locks.holdings();
+        let within = (&self.session_state, self.transaction.as_mut());
+        let outcome = (cursor.read(self.engine.executor(), (to_pass, to_take), within, sink)).await;
+        self.session_state.leave_no_lock(outcome, holdings).await
     }
 
     /// The same, but the rows go nowhere.
@@ -399,19 +444,5 @@ impl Session {
             Motion::Forward(0) if cursor.is_on_a_row.get() => Ok(1),
             _ => self.fetch(cursor, motion, &mut Nowhere).await,
         }
-    }
-
-    async fn read(
-        &mut self,
-        rows: &mut Unfetched,
-        wanted: u64,
-        sink: &mut impl RowSink,
-    ) -> Result<u64, Failure> {
-        if let Unfetched::Unstarted(_) = rows {
-            self.session_state.stores_in_use = self.cursors.stores();
-            self.describe_statement();
-        }
-        let within = (&self.session_state, self.transaction.as_mut());
-        (rows.fetch(self.engine.executor(), wanted, within, sink)).await
     }
 }

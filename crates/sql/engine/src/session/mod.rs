@@ -15,12 +15,12 @@ mod identity;
 mod idle;
 mod lookahead;
 mod replication;
-mod restart;
 mod restore;
 mod savepoints;
 mod slow_path;
 mod snapshot;
 mod speculation;
+mod statement;
 mod statements;
 mod templates;
 
@@ -31,9 +31,9 @@ use std::time::Duration;
 use base::TxnId;
 use bytes::Bytes;
 use catalog_store::Occupant;
-use coordinator::{CancelFlag, Isolation, Predecessor, Timeouts, Transaction};
+use coordinator::{CancelFlag, Predecessor, Timeouts, Transaction};
 use types::time::Style;
-use types::{SqlError, SqlState, Value};
+use types::{SqlError, SqlState};
 
 pub use crate::execute::SavepointNumber;
 pub use control::Completion;
@@ -41,18 +41,14 @@ pub use cursors::Cursor;
 pub use identity::Login;
 pub use lookahead::Lookahead;
 pub use replication::NamedRow;
-pub use restore::{Checkpoint, Undo};
+pub use restore::{Checkpoint, StatementStart, Undo};
 pub use statements::Described;
 pub use templates::{Pipeline, PipelineOutcome, Templated};
 
 use crate::variables::Severity;
-use crate::{
-    Cause, CommandTag, Engine, Failure, Invocation, Loader, Origin, Prepared, RowSink,
-    SessionState, SimpleStatement,
-};
+use crate::{Cause, Engine, Failure, Prepared, SessionState, SimpleStatement};
 use cursors::Cursors;
 use guess::Guess;
-use parser::ast::definition::{Command, Definition};
 use parser::ast::{SessionStatement, Statement};
 use savepoints::{Recovery, Savepoints};
 use speculation::SpeculationState;
@@ -125,7 +121,6 @@ impl SessionState {
             shield: Default::default(),
             effects: Default::default(),
             replication: Default::default(),
-            attempt: Default::default(),
             sequences: Default::default(),
             draws: Default::default(),
             blind_draws: Default::default(),
@@ -333,113 +328,10 @@ impl Session {
         }
     }
 
-    /// Runs any statement but a session statement or COPY FROM. After an error, or if the future is
-    /// dropped, the session must [`fail`](Self::fail) or [`rewind`](Self::rewind).
-    pub async fn execute(
-        &mut self,
-        prepared: &Prepared,
-        origin: Origin<'_>,
-        parameters: &Arc<[Value]>,
-        lookahead: Lookahead,
-        sink: &mut impl RowSink,
-    ) -> Result<CommandTag, Failure> {
-        let is_alone = self.state.block == Block::Idle;
-        self.start(prepared.statement())?;
-        let is_procedure = matches!(prepared.statement(), Statement::Call(_) | Statement::Do(_));
-        // As in PostgreSQL, a procedure may commit a pipeline's implicit block, but not a query string's.
-        if is_procedure
-            && matches!(origin, Origin::Bound(_))
-            && self.state.block == Block::Implicit
-            && self.cursors.is_empty()
-        {
-            self.session_state.calls.begin_statement(true);
-        }
-        if let Statement::Definition(definition) = prepared.statement()
-            && is_alone
-            && definition.commits_apart()
-            // What follows it in a pipeline may yet fail, and must then take it back.
-            && (lookahead == Lookahead::Sync || definition.stands_alone().is_some()) && !Box::pin(self.engine.executor().indexes_at_once(definition, &self.session_state)).await?
-        {
-            return Box::pin(self.define_apart(definition, sink)).await;
-        }
-        if self.session_state.locks.guard_commits() {
-            self.speculation_state.turn_ordinary()?;
-        }
-        if self.may_arrive_whole(lookahead)
-            && !matches!(prepared.statement(), Statement::CopyOut(_))
-        {
-            self.speculation_state
-                .consider(&self.engine, prepared, &self.session_state);
-        }
-        self.explain_slow_start(prepared, lookahead);
-        let invocation = Invocation {
-            prepared,
-            origin,
-            parameters,
-            session_state: &self.session_state,
-        };
-        if let Some(tag) = self
-            .speculation_state
-            .answer(&self.engine, invocation, sink)
-            .await?
-        {
-            return Ok(tag);
-        }
-        self.session_state.draws.get_mut().keep();
-        let statement = (prepared, origin);
-        if let Some(tag) = (self.take_snapshot_for(statement, parameters, lookahead, sink)).await? {
-            return Ok(tag);
-        }
-        let holdings = self.session_state.locks.holdings();
-        let outcome = match self.isolation() {
-            Isolation::ReadCommitted => {
-                Box::pin(self.execute_with_restarts(statement, parameters, sink)).await
-            }
-            _ => Box::pin(self.execute_keeping_locks(statement, parameters, sink)).await,
-        };
-        let tag = self.session_state.leave_no_lock(outcome, holdings).await?;
-        if is_procedure && lookahead != Lookahead::Sync {
-            Box::pin(self.take_over_from_procedure()).await?;
-        }
-        Ok(tag)
-    }
-
     /// The rows that the last blind commit brought back, for the [`LateRows`](crate::LateRows) of its
     /// statements.
     pub fn take_echoes(&mut self) -> Option<Vec<Bytes>> {
         self.echoes.take()
-    }
-
-    /// Leaves the session between transactions, so that no retry can take it in.
-    async fn define_apart(
-        &mut self,
-        definition: &Definition,
-        sink: &mut impl RowSink,
-    ) -> Result<CommandTag, Failure> {
-        self.guess.check(None)?;
-        (self.transaction, self.predecessor) = (None, None);
-        let executor = self.engine.executor();
-        let committed = (executor.define_apart(definition, &self.session_state, sink)).await?;
-        self.session_state
-            .last_commit
-            .update(|last| committed.or(last));
-        Ok(CommandTag::Plain(definition.tag))
-    }
-
-    /// Starts a COPY FROM, and lends it the transaction into which it is to flush.
-    pub async fn load(
-        &mut self,
-        prepared: &Prepared,
-    ) -> Result<(Loader<'_>, &mut Transaction), Failure> {
-        self.start(prepared.statement())?;
-        self.speculation_state.turn_ordinary()?;
-        self.take_snapshot().await?;
-        let transaction = self.transaction.as_mut().expect("it has a snapshot");
-        let loader = self
-            .engine
-            .load(prepared, &self.session_state, transaction)
-            .await?;
-        Ok((loader, transaction))
     }
 
     /// Makes the statements that follow one transaction, unless they are in one already.
@@ -477,40 +369,6 @@ impl Session {
         if was_explicit {
             self.state.block = Block::Failed;
         }
-    }
-
-    /// Checks that a statement which touches data may run here.
-    fn start(&mut self, statement: &Statement) -> Result<(), SqlError> {
-        self.refuse_if_failed()?;
-        // Any statement may call a routine, which may change a table.
-        self.session_state.stores_in_use = self.cursors.stores();
-        self.session_state
-            .calls
-            .begin_statement(self.state.block == Block::Idle);
-        match statement {
-            Statement::Vacuum(_) => self.refuse_inside_block("VACUUM")?,
-            Statement::Definition(it) if let Some(name) = it.stands_alone() => {
-                self.refuse_inside_block(name)?
-            }
-            Statement::Definition(it)
-                if matches!(it.command, Command::Lock(_)) && self.state.block == Block::Idle =>
-            {
-                self.refuse_outside_block(it.tag)?
-            }
-            _ => {}
-        }
-        self.note_statement_time();
-        (statement.writes()).map_or(Ok(()), |name| self.session_state.refuse_if_read_only(name))
-    }
-
-    /// Also opens a block, if the statement is in none.
-    fn note_statement_time(&mut self) {
-        let is_first = self.state.block == Block::Idle;
-        self.open_implicit_block();
-        self.session_state.statement_time = match is_first {
-            true => self.session_state.block_time.get(),
-            false => self.engine.wall_time(),
-        };
     }
 
     pub fn has_deferred_checks(&self) -> bool {

@@ -96,17 +96,8 @@ impl Session {
     /// The state for a savepoint that is about to be set.
     pub(super) fn save_for_savepoint(&mut self) -> Saved {
         self.session_state.calls.client_cursors.settle_held();
-        self.save(self.state.savepoints.len() + 1)
-    }
-
-    pub(super) fn save_for_statement(&mut self) -> StatementStart {
-        let saved = self.save(self.state.savepoints.len());
-        self.session_state.save_for_statement(saved)
-    }
-
-    fn save(&mut self, savepoints: usize) -> Saved {
         let saved = Saved {
-            savepoints,
+            savepoints: self.state.savepoints.len() + 1,
             ..self.session_state.save()
         };
         self.state.savepoints.note_set(saved.number);
@@ -142,6 +133,7 @@ impl Session {
             _occupant,
         } = self;
         match undo {
+            // A running statement can reach only the `SessionState`.
             Undo::RetryStatement(_) => {}
             Undo::Savepoint(saved) => {
                 savepoints.truncate(saved.savepoints);
@@ -191,9 +183,9 @@ impl SessionState {
         }
     }
 
-    pub(crate) fn save_for_statement(&self, saved: Saved) -> StatementStart {
+    pub(crate) fn save_for_statement(&self) -> StatementStart {
         StatementStart {
-            saved,
+            saved: self.save(),
             effects: self.effects.mark(),
             calls: self.calls.save(),
             client_cursors: self.calls.client_cursors.place(),
@@ -210,7 +202,7 @@ impl SessionState {
     }
 
     /// The same, and a second run at the same snapshot would give the same result.
-    pub(super) fn may_repeat(&self, start: &StatementStart) -> bool {
+    pub(crate) fn may_repeat(&self, start: &StatementStart) -> bool {
         self.may_retry(start) && self.effects.allow_statement_repeat(&start.effects)
     }
 
@@ -253,7 +245,6 @@ impl SessionState {
             is_in_block: _,
             stores_in_use: _,
             has_read_clock: _,
-            attempt: _,
             shield: _,
             // These are fixed at login.
             login: _,

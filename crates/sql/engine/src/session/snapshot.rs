@@ -12,42 +12,49 @@ use types::{SqlError, SqlState};
 
 use super::{Block, Session};
 use crate::effects::Effect;
+use crate::execute::Snapshot;
 use crate::{Failure, SessionState};
 
 impl Session {
-    /// Readies the block's transaction for a statement. It begins now, if this is its first.
+    /// Readies the block's transaction for a statement, and says where that is to get its snapshot. The
+    /// transaction begins now, if this is its first.
+    pub(super) async fn ready_transaction(&mut self) -> Result<Snapshot, Failure> {
+        if self.transaction.is_some() {
+            self.describe_statement();
+            return Ok(Snapshot::Next);
+        }
+        (self.session_state.clearance.get_mut()).start(self.engine.host().now());
+        let mut transaction = match self.predecessor.take() {
+            Some(failed) => Box::pin(self.engine.coordinator().begin_again(failed)).await?,
+            None => self.engine.begin().await?,
+        };
+        if let Some(first_run) = self.first_run.take() {
+            transaction.set_first_run(first_run);
+        }
+        let epoch = self.adopt(transaction).catalog_epoch();
+        self.describe_statement();
+        self.guess.check(Some(epoch))?;
+        Ok(Snapshot::Present)
+    }
+
+    /// Readies the transaction and takes the statement's snapshot too, for one that needs that before
+    /// it gets to the runner.
     pub(super) async fn take_snapshot(&mut self) -> Result<(), Failure> {
-        if let Some(transaction) = &mut self.transaction {
-            self.session_state
+        if self.ready_transaction().await? == Snapshot::Next {
+            let transaction = self.transaction.as_mut().expect("it has begun");
+            (self.session_state)
                 .advance_snapshot(self.engine.executor(), transaction)
                 .await?;
-        } else {
-            (self.session_state.clearance.get_mut()).start(self.engine.host().now());
-            let mut transaction = match self.predecessor.take() {
-                Some(failed) => Box::pin(self.engine.coordinator().begin_again(failed)).await?,
-                None => self.engine.begin().await?,
-            };
-            if let Some(first_run) = self.first_run.take() {
-                transaction.set_first_run(first_run);
-            }
-            self.adopt(transaction);
         }
-        self.describe_statement();
-        self.check_guess()
+        Ok(())
     }
 
     /// Gives the transaction the session's settings for its next statement.
     pub(super) fn describe_statement(&mut self) {
         self.session_state.is_in_block = self.state.block == Block::Explicit;
         let transaction = self.transaction.as_mut().expect("it has begun");
-        transaction.set_lock_timeout(self.session_state.variables.timeouts().lock);
         let actor = self.session_state.variables.actor();
         transaction.act_for([actor.session.0, actor.current.0]);
-    }
-
-    pub(super) fn check_guess(&mut self) -> Result<(), Failure> {
-        let transaction = self.transaction.as_ref().expect("it has begun");
-        self.guess.check_snapshot(transaction)
     }
 
     pub(super) fn adopt(&mut self, mut transaction: Transaction) -> &mut Transaction {

@@ -5,11 +5,12 @@
 //! value that only the commit will bring. The statement is then run again in the ordinary way.
 //! Such a *late* value can be kept in a variable, and returned to the client.
 
-use planner::{Plan, Root};
+use planner::Plan;
 use types::{Direction, Expr, RoutineCall};
 
-use super::nested::Outcome;
-use super::{Demand, Invocation, Nest, Rows};
+use super::outcome::Outcome;
+use super::source::Needed;
+use super::{Invocation, Nest, Rows};
 use crate::execute::{Context, Parameters};
 use crate::{CommandTag, Failure, RowSink};
 
@@ -80,45 +81,5 @@ impl Nest<'_> {
             tag,
             unread: None,
         }))
-    }
-}
-
-/// When a routine needs the values in a statement's rows.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Needed {
-    Now,
-    Later,
-    /// As its cursor is fetched.
-    AtFetch,
-    /// Likewise if its caller could tell, and otherwise now.
-    OnDemand(Demand),
-    /// Once its cursor [starts](super::Unstarted). For now it is only admitted.
-    AfterStart,
-    Never,
-}
-
-impl Needed {
-    pub(super) fn for_plan(self, plan: &Plan) -> Self {
-        let only_locks =
-            !plan.plan_context.locked.is_empty() && !plan.plan_context.reentry.has_effects;
-        let Self::OnDemand(demand) = self else {
-            return self;
-        };
-        match &plan.root {
-            _ if demand == Demand::Whole || !plan.plan_context.targets.is_empty() => Self::Later,
-            Root::Query(it) if it.has_effects && !only_locks => Self::AtFetch,
-            Root::Query(_) if demand == Demand::Unknown => Self::AtFetch,
-            _ => Self::Later,
-        }
-    }
-
-    /// As in PostgreSQL, a query whose WITH writes runs to its end, whatever its caller takes.
-    pub(super) fn bound_for(self, plan: &Plan) -> Option<usize> {
-        match self {
-            Self::OnDemand(Demand::AtMost(rows)) if plan.plan_context.targets.is_empty() => {
-                Some(rows)
-            }
-            _ => None,
-        }
     }
 }

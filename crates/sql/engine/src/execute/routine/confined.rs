@@ -148,7 +148,7 @@ impl Executor {
     }
 }
 
-pub(super) fn check_plan(plan: &Plan) -> Result<(), SqlError> {
+pub(in crate::execute) fn check_plan(plan: &Plan) -> Result<(), SqlError> {
     let it = &plan.plan_context;
 
     let names_a_relation = plan

@@ -5,8 +5,8 @@ use std::borrow::Cow;
 use binder::ValueType;
 use types::{Field, Modifier, Record, SqlError, SqlState, Type, Value};
 
-use super::blind::Needed;
-use super::nested::Source;
+use super::source::Needed;
+use super::source::Source;
 use super::{Nest, Variable};
 use crate::execute::Row;
 use crate::{Failure, ResultColumn};

@@ -10,12 +10,23 @@ use types::SqlError;
 use types::identifier::quote;
 
 use super::cache::Site;
-use super::nested::{Outcome, Source};
+use super::outcome::Outcome;
+use super::source::Source;
 use super::{Nest, Running};
 use crate::Failure;
 
+/// The definition, if `statement` is a CREATE TABLE AS.
+pub(super) fn definition_in(statement: &Statement) -> Option<&Definition> {
+    let Statement::Definition(definition) = statement else {
+        return None;
+    };
+    let is_from_a_query = matches!(&definition.command, Command::CreateTable(create)
+        if matches!(create.elements[..], [TableElement::ColumnsOf(..)]));
+    is_from_a_query.then_some(definition)
+}
+
 impl Nest<'_> {
-    /// `None` if the definition is of any other kind, and has not been run.
+    /// `None` if the query reads no variable, so that the definition can be run as it is.
     pub(super) async fn create_table_as(
         &mut self,
         definition: &Definition,

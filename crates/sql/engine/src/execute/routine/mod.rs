@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! statement ── Context::call ──> Nest::invoke ──> a body in PL/pgSQL or SQL
-//!                                                   └─ Nest::run ──> statement ── ...
+//!                                                   └─ Nest::run ──> Runner::run ──> statement ── ...
 //! ```
 //!
 //! A [`Nest`] borrows the caller's transaction whole, so nothing else of that statement runs meanwhile.
@@ -17,14 +17,19 @@ mod client_cursors;
 pub(super) mod confined;
 mod convert;
 mod create_as;
-mod nested;
+mod dispatch;
+mod expression;
 mod open_cursor;
+mod outcome;
 mod owners_rights;
+mod planning;
 mod plpgsql;
 mod procedure;
-mod restart;
 mod rows;
+mod settings;
+mod source;
 mod sql;
+mod statement;
 mod unstarted;
 
 use std::rc::Rc;
@@ -39,8 +44,8 @@ pub use self::cache::Routines;
 use self::cache::{Code, Compiled};
 pub use self::calls::{Calls, SavedCalls};
 pub use self::client_cursors::{ClientCursor, Loan, LogPlace};
-use self::nested::Outcome;
 pub use self::open_cursor::Remainder;
+use self::outcome::Outcome;
 pub use self::rows::Rows;
 pub use self::unstarted::Unstarted;
 use super::trigger::Firing;

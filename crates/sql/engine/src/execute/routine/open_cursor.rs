@@ -7,7 +7,7 @@ use std::rc::{Rc, Weak};
 
 use types::{SqlError, SqlState};
 
-use super::nested::Outcome;
+use super::outcome::Outcome;
 use super::{Nest, Rows, Unstarted};
 use crate::execute::{Bookmark, Held, Reading, SavepointNumber};
 use crate::{Failure, ResultColumn};

@@ -9,8 +9,9 @@ use parser::ast::{IsolationLevel, SessionStatement, SetScope, TransactionMode};
 use types::{Collation, SqlError, SqlState, Value};
 
 use super::cache::{Code, Compiled};
-use super::nested::{Outcome, Source};
+use super::outcome::Outcome;
 use super::rows::Collector;
+use super::source::Source;
 use super::{Invocation, Nest, Rows, Running, plpgsql};
 use crate::effects::Effect;
 use crate::execute::{Context, Executor, Parameters, Permitted, Row, Run};

@@ -5,10 +5,11 @@ use catalog::{Body, Namespace, Oid, Routine, Support};
 use parser::ast::Statement;
 use types::{Function, Record, SqlError, SqlState, Type, Value};
 
-use super::blind::Needed;
 use super::cache::Site;
 use super::convert::{Typed, fields, full_type, sparing};
-use super::nested::{Outcome, Source, numbered};
+use super::outcome::Outcome;
+use super::source::Needed;
+use super::source::{Source, numbered};
 use super::{Invocation, Nest, Paused, Rows, Variable, in_context};
 use crate::Failure;
 

@@ -11,9 +11,9 @@ use coordinator::Transaction;
 use parser::ast::Statement;
 use types::SqlError;
 
-use super::blind::Needed;
 use super::cache::{Code, Compiled};
-use super::nested::Source;
+use super::source::Needed;
+use super::source::Source;
 use super::{Nest, Rows, Variable};
 use crate::effects::Effect;
 use crate::execute::trigger::Firing;

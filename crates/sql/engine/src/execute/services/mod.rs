@@ -240,7 +240,7 @@ impl Context<'_> {
             Service::OracleTime => {
                 let now = || self.executor.coordinator.now();
                 for_all(bigint(
-                    *self.run.kept.oracle_time.get_or_try_init(now).await?,
+                    *self.run.kept.oracle_time().get_or_try_init(now).await?,
                 ))
             }
 

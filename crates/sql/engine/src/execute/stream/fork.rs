@@ -18,7 +18,7 @@ use tokio::sync::Mutex;
 use types::row::held_bytes;
 
 use super::{Pulled, Source, State, Stream};
-use crate::execute::attempt::locks_when_opened;
+use crate::execute::read_committed::locks_when_opened;
 use crate::execute::{Context, Row};
 
 /// What a tee's stream has not yet given is copied at each fork, so it is given few rows at a time.

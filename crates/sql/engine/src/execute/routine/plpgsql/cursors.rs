@@ -10,10 +10,10 @@ use super::{Interpreter, null_not_allowed};
 use crate::effects::Effect;
 use crate::execute::Unfetched;
 use crate::execute::routine::Unstarted;
-use crate::execute::routine::blind::Needed;
 use crate::execute::routine::client_cursors::{ClientCursor, Reversal};
-use crate::execute::routine::nested::Outcome;
 use crate::execute::routine::open_cursor::Cursor;
+use crate::execute::routine::outcome::Outcome;
+use crate::execute::routine::source::Needed;
 use crate::{Failure, ResultColumn};
 
 pub(super) fn columns_of(outcome: &Outcome) -> Result<&[ResultColumn], SqlError> {

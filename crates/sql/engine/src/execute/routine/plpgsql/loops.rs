@@ -8,9 +8,9 @@ use types::{Array, SqlError, SqlState, Type, Value};
 
 use super::{Flow, Interpreter, null_not_allowed};
 use crate::Failure;
-use crate::execute::routine::blind::Needed;
 use crate::execute::routine::convert::{Typed, mismatch};
-use crate::execute::routine::nested::Outcome;
+use crate::execute::routine::outcome::Outcome;
+use crate::execute::routine::source::Needed;
 
 /// How a FOR has ended, and whether it ran its body at all.
 type Ending<'p> = Result<(Flow<'p>, bool), Failure>;

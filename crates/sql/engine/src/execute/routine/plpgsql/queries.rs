@@ -8,11 +8,12 @@ use parser::ast::Statement;
 use parser::ast::plpgsql::{Command, Into, Name, Program, Slot, Sql};
 use types::{Collation, SqlError, SqlState, Type, Value};
 
-use super::super::blind::Needed;
+use super::super::source::Needed;
 use super::{Interpreter, null_not_allowed};
 use crate::execute::routine::cache::{Code, Compiled};
 use crate::execute::routine::convert::{Typed, full_type};
-use crate::execute::routine::nested::{Outcome, Source, numbered};
+use crate::execute::routine::outcome::Outcome;
+use crate::execute::routine::source::{Source, numbered};
 use crate::execute::routine::{Variable, in_context};
 use crate::execute::trigger::Firing;
 use crate::{CommandTag, Failure};

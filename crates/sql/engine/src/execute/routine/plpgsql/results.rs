@@ -4,8 +4,8 @@ use parser::ast::plpgsql::{Command, Sql};
 use types::{Field, Record, SqlError, SqlState, Type, Value};
 
 use super::super::Variable;
-use super::super::blind::Needed;
-use super::super::nested::Outcome;
+use super::super::outcome::Outcome;
+use super::super::source::Needed;
 use super::Interpreter;
 use super::queries::only_value_in_full;
 use crate::Failure;

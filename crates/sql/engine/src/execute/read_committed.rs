@@ -3,38 +3,13 @@
 //! At READ COMMITTED a run either keeps to its snapshot or works on the newest versions of the rows
 //! that it names. [`coordinator::Statement`] has the rule.
 
-use std::cell::Cell;
 use std::rc::Rc;
 
 use coordinator::{Found, Isolation, Search, Statement, Transaction, WriteBasis};
 use planner::{Basis, Node, Operator, Plan, PlanContext};
 
 use super::{Context, Executor, Run, Stream};
-use crate::effects::Mark;
 use crate::{Failure, SessionState};
-
-/// Past this many conflicts over anything but rows, the client gets one.
-pub const MAX_OTHER_CONFLICTS: usize = 256;
-
-/// One run of a client's statement that may be retried.
-pub struct Attempt {
-    start: Mark,
-    /// Whether it had done what must not be done twice, when it last gave rows.
-    is_final: Cell<bool>,
-}
-
-impl Attempt {
-    pub fn begin(session_state: &SessionState) -> Rc<Self> {
-        Rc::new(Self {
-            start: session_state.effects.mark(),
-            is_final: Cell::default(),
-        })
-    }
-
-    pub fn is_final(&self) -> bool {
-        self.is_final.get()
-    }
-}
 
 /// Which versions the writes of a run start from, if its transaction is at READ COMMITTED.
 pub(super) fn write_basis_for(plan_context: &PlanContext, txn: &Transaction) -> WriteBasis {
@@ -102,31 +77,8 @@ impl Context<'_> {
         }
     }
 
-    /// Tells whoever holds its rows back, if there can be no second run to give them.
-    pub(super) fn note_if_final(&self) {
-        if let Some(attempt) = self.session_state.attempt.upgrade()
-            && !(self.session_state.effects).allow_statement_repeat(&attempt.start)
-        {
-            attempt.is_final.set(true);
-        }
-    }
-
     /// Present at READ COMMITTED, until a cursor has been opened.
     pub(super) fn statement(&self) -> Option<Rc<Statement>> {
         self.run.statement.upgrade()
-    }
-}
-
-pub fn may_meet_stale_rows(plan: &Plan) -> bool {
-    plan.plan_context.takes_rows
-        || plan.plan_context.basis == Basis::Snapshot && !plan.written.is_empty()
-}
-
-/// The outcome of a run, or a conflict if it may have come of the rows of two moments.
-pub fn unless_mixed<T>(outcome: Result<T, Failure>, statement: &Statement) -> Result<T, Failure> {
-    match outcome {
-        Err(failure) if !failure.is_of_data() => Err(failure),
-        _ if statement.is_mixed() => Err(Failure::mixed_keys()),
-        outcome => outcome,
     }
 }

@@ -4,7 +4,9 @@ Each transfer is between a shared account and one that only its client uses. So 
 the balance that is returned, whether a debit is declined, and whether an id is a repeat. After a doubt it opens a new account.
 """
 
+import contextlib
 import itertools
+import random
 import re
 import time
 from bisect import bisect_left
@@ -15,7 +17,8 @@ from typing import Any
 import psycopg
 from psycopg.pq import ExecStatus
 
-from client import LEVELS, Client, Failed, Session, answer
+from client import BEGAN, HUNG_SECONDS, LEVELS, LOOK_SECONDS, Client, Failed, Op, Session, answer, now
+from cluster import COORDINATORS
 from history import History, Verdicts
 from service import check_stuck
 
@@ -69,7 +72,56 @@ def with_places(sql: str) -> bytes:
     return re.sub("%s", lambda _: f"${next(places)}", sql).encode()
 
 
-def send_each_with_a_sync(session: Session, transactions: list[Statements]) -> list[End]:
+class Progress:
+    """Holds each transfer of a pipeline to the limits of a lone request, counted from the end of the one before.
+
+    An answer shows that a transfer has ended. But a server may keep the answers until the next Sync, so while it is silent,
+    another connection looks for the transfers' rows. A row that appears is dated to the look before, which errs against the server.
+    """
+
+    def __init__(self, session: Session, book: str, first_id: int, count: int) -> None:
+        self.session, self.first_id = session, first_id
+        self.sql = f"SELECT max(id) FROM {book}_mv WHERE id IN ({', '.join(str(first_id + n) for n in range(count))})"
+        self.looked = began = now()
+        # How many transfers had ended, and the earliest and latest time at which the last of them can have.
+        self.steps: list[tuple[int, float, float]] = [(0, began, began)]
+
+    def note(self, ended: int, earliest: float) -> None:
+        if ended > self.steps[-1][0]:
+            earliest = max(earliest, self.steps[-1][1])
+            self.steps.append((ended, earliest, now()))
+            # A client with less patience is meant to hang up in the middle.
+            if self.session.patience == HUNG_SECONDS:
+                self.session.deadline = BEGAN + earliest + HUNG_SECONDS
+
+    def look(self) -> None:
+        if self.session.patience != HUNG_SECONDS:
+            return
+        asked, answers = now(), list[Any]()
+        with contextlib.suppress(Failed), contextlib.closing(Session(random.choice(list(COORDINATORS)), patience=2)) as other:
+            other.send([(self.sql,)], answers)
+            if (last := answers[0][0][0]) is not None:
+                self.note(last - self.first_id + 1, self.looked)
+            self.looked = asked
+
+    def slowest(self) -> list[float]:
+        """The longest span in which no transfer is known to have ended."""
+        spans = zip((earliest for _, earliest, _ in self.steps), [*(latest for *_, latest in self.steps[1:]), now()], strict=True)
+        return list(max(spans, key=lambda span: span[1] - span[0]))
+
+
+def send_pipeline(op: Op, book: str, transactions: list[Statements], has_syncs: bool) -> list[End]:
+    progress = Progress(op.session, book, op["id"] * LONGEST, len(transactions))
+    op.session.on_silence = progress.look
+    try:
+        return send_each_with_a_sync(op.session, transactions, progress) if has_syncs else send_with_one_sync(op.session, transactions)
+    finally:
+        op.session.on_silence, op["slowest"] = None, progress.slowest()
+        if now() - op["sent"] > LOOK_SECONDS:
+            op["progress"] = progress.steps
+
+
+def send_each_with_a_sync(session: Session, transactions: list[Statements], progress: Progress) -> list[End]:
     """Returns (answers, failure) for each transaction. Those that got no answer have the failure that ended the connection."""
     wire, ends = session.wire, list[End]()
     session.deadline, session.failure = time.monotonic() + session.patience, None
@@ -95,6 +147,7 @@ def send_each_with_a_sync(session: Session, transactions: list[Statements]) -> l
                 if result and not session.failure:
                     answers.append(answer(result))
             ends.append((answers, session.failure))
+            progress.note(len(ends), now())
         wire.exit_pipeline_mode()
     except (psycopg.OperationalError, Failed) as error:
         session.close()
@@ -175,9 +228,7 @@ def payroll(client: Client) -> None:
             transactions.append([(begin,), *statements, ("COMMIT",)] if begin else statements)
             op["moves"].append(move)
         op.update(style=op.session.style, has_syncs=has_syncs, begin=begin, setting=op.session.setting, heard=op.session.heard)
-        for move, (answers, failure) in zip(
-            op["moves"], (send_each_with_a_sync if has_syncs else send_with_one_sync)(op.session, transactions), strict=True
-        ):
+        for move, (answers, failure) in zip(op["moves"], send_pipeline(op, book, transactions, has_syncs), strict=True):
             move.update(
                 outcome=outcome(failure),
                 answers=[it for it in answers if it != "BEGIN"],

@@ -4,8 +4,8 @@ use std::env;
 use std::path::{Path, PathBuf};
 
 use anyhow::bail;
-use local::{Cluster, LocalNode, Security, Shape};
-use node::{ClusterStatus, NodeStatus, Role};
+use local::{Cluster, LocalNode, Regions, Security, Shape, Wiring};
+use node::{ClusterStatus, NodeStatus, RegionsError, Role};
 use serde_json::json;
 use workload::Interrupts;
 
@@ -45,6 +45,9 @@ pub enum Command {
         /// How many to add
         #[arg(long, value_name = "N", default_value_t = 1)]
         count: u8,
+        /// Its region, if the cluster has regions [default: the first that has the fewest of that role]
+        #[arg(long, value_name = "NAME")]
+        region: Option<String>,
     },
     /// Show each node's process, folder and ports
     Status {
@@ -67,6 +70,9 @@ pub enum Command {
     Env(Place),
     /// End every node, keeping its folder
     Stop(Place),
+    /// Delay the links between regions. `local start` runs this in the background
+    #[command(hide = true)]
+    Relay(Place),
 }
 
 #[derive(clap::Args)]
@@ -78,7 +84,7 @@ pub struct Place {
 
 #[derive(clap::Args)]
 pub struct ShapeArgs {
-    /// How many data nodes [default: one for each copy]
+    /// How many data nodes [default: one for each copy, and at least one for each region]
     #[arg(long, value_name = "N")]
     data_nodes: Option<usize>,
     // Five copies survive the loss of any two data nodes. The default is three because five take two
@@ -87,7 +93,7 @@ pub struct ShapeArgs {
     /// How many copies each shard has: 3, or 5 to survive any two data nodes [default: 3]
     #[arg(long, value_name = "N", value_parser = crate::init::parse_copies)]
     copies: Option<usize>,
-    /// How many coordinators [default: 1]
+    /// How many coordinators [default: 1, or one for each region]
     #[arg(long, value_name = "M")]
     coordinators: Option<usize>,
     /// The first coordinator's SQL port. The others' follow it. With 0, any that are free [default: 5433]
@@ -105,9 +111,38 @@ pub struct ShapeArgs {
     /// Accept SQL clients at every address of this machine, and not only at 127.0.0.1
     #[arg(long)]
     public: bool,
+    /// Deal the nodes among these regions, separated by commas. The leaders stay in the first that is up
+    #[arg(long, value_name = "REGIONS", value_delimiter = ',')]
+    regions: Vec<String>,
+    // It shows what distance will cost an application. It is off because it makes every commit slower, and
+    // passes all traffic through one more process. Turn it on to rehearse. See journal/regions.md.
+    /// Delay the links between regions, by a round trip in milliseconds for each pair
+    ///
+    /// With --regions east,central,west, 10,60,70 is east to central, east to west, and central to west.
+    #[arg(
+        long,
+        value_name = "MS,MS,MS",
+        value_delimiter = ',',
+        requires = "regions"
+    )]
+    round_trips: Vec<u16>,
 }
 
 impl ShapeArgs {
+    /// By default each region has a data node and a coordinator, so that any of them could be lost.
+    fn new_shape(&self) -> Shape {
+        let plain = Shape::default();
+        self.shape(Shape {
+            data_nodes: plain.data_nodes.max(self.regions.len()),
+            coordinators: plain.coordinators.max(self.regions.len()),
+            wiring: match self.round_trips.is_empty() {
+                true => Wiring::Direct,
+                false => Wiring::Delayed,
+            },
+            ..plain
+        })
+    }
+
     fn shape(&self, default: Shape) -> Shape {
         Shape {
             data_nodes: (self.data_nodes)
@@ -132,7 +167,13 @@ pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Start { place, shape } => start(&place.dir, &shape),
         Command::Run { dir, shape } => run_in_foreground(dir, &shape),
-        Command::Add { place, role, count } => (0..count).try_for_each(|_| add(&place.dir, role)),
+        Command::Add {
+            place,
+            role,
+            count,
+            region,
+        } => (0..count).try_for_each(|_| add(&place.dir, role, region.as_ref())),
+        Command::Relay(place) => Ok(open(&place.dir)?.relay()?),
         Command::Status { place, json: true } => say(status_json(&open(&place.dir)?)),
         Command::Status { place, .. } => say(status_text(&open(&place.dir)?)),
         Command::Restart { place, name } => match open(&place.dir)?.restart(&name)? {
@@ -154,9 +195,10 @@ pub fn open(dir: &Path) -> Result<Cluster, local::Error> {
 }
 
 fn open_or_create(dir: &Path, args: &ShapeArgs) -> anyhow::Result<Cluster> {
+    let regions = Regions::new(args.regions.clone(), args.round_trips.clone())?;
     let cluster = match open(dir) {
         Err(local::Error::NoCluster(_)) => {
-            let created = Cluster::create(&env::current_exe()?, dir, args.shape(Shape::default()));
+            let created = Cluster::create_in(&env::current_exe()?, dir, args.new_shape(), &regions);
             // Another `local start` may have created it meanwhile.
             created.or_else(|error| open(dir).map_err(|_| error))?
         }
@@ -168,6 +210,15 @@ fn open_or_create(dir: &Path, args: &ShapeArgs) -> anyhow::Result<Cluster> {
     }
     if args.public && !shape.is_public {
         bail!("{dir} holds a private cluster\nhint: leave out --public, or give another --dir");
+    }
+    let planned = cluster.regions();
+    if (!args.regions.is_empty() && args.regions != planned.names())
+        || (!args.round_trips.is_empty() && args.round_trips != planned.round_trips_ms())
+    {
+        bail!(
+            "{dir} holds a cluster that was not made with these regions and round trips\n\
+             hint: leave those flags out to restart it, or give a new cluster another --dir"
+        );
     }
     if args.shape(shape) != shape {
         bail!(
@@ -232,16 +283,21 @@ fn announce(cluster: &Cluster, dir: &Path, how_to_stop: &str) -> anyhow::Result<
     ))
 }
 
-fn add(dir: &Path, role: Role) -> anyhow::Result<()> {
+fn add(dir: &Path, role: Role, region: Option<&String>) -> anyhow::Result<()> {
     let mut cluster = open(dir)?;
-    if !cluster.status().is_ok_and(|status| status.established) {
+    let Some(status) = cluster.status().ok().filter(|it| it.established) else {
         let dir = dir.display();
         bail!(
             "the cluster in {dir} is not running\n\
              hint: start it first: ledgerline local start --dir {dir}"
         );
+    };
+    let listed = status.regions.into_iter().map(|it| it.name);
+    let regions = Vec::from_iter(listed.filter(|name| region.is_none_or(|it| it == name)));
+    if let Some(region) = region.filter(|_| regions.is_empty()) {
+        return Err(RegionsError::NoSuchRegion(region.clone()).into());
     }
-    let node = cluster.add(role)?;
+    let node = cluster.add_in(role, &regions)?;
     let name = &node.name;
     say(match (cluster.restart(name)?, node.sql_address()) {
         (Some(reason), _) => format!("{name} is running, and waits for now\n{reason}"),
@@ -296,6 +352,7 @@ fn status_json(cluster: &Cluster) -> String {
         json!({
             "name": seen.node.name,
             "role": seen.node.role,
+            "zone": seen.node.zone,
             "pid": seen.pid,
             "dir": seen.node.dir.to_string_lossy(),
             "ports": seen.node.ports(),

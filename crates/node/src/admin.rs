@@ -24,7 +24,7 @@ pub use self::drain::{Drain, Progress};
 pub use self::init::{InitError, InitOptions};
 pub use self::objection::{Objection, Spread};
 pub use self::recover::{Archive, LastCopy, Later, Loss, RecoverError, RecoveryPlan};
-pub use self::regions::RegionsError;
+pub use self::regions::{RegionsError, check_names as check_region_names};
 pub use self::spare::SpareError;
 pub use self::split::{SplitError, SplitOrder};
 pub use self::upgrade::{Finalized, UpgradeError};

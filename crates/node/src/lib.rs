@@ -41,7 +41,7 @@ mod stop;
 pub use admin::{
     Access, AccessError, Admin, Archive, Drain, Finalized, InitError, InitOptions, LastCopy, Later,
     Loss, Objection, Progress, RecoverError, RecoveryPlan, RegionsError, SpareError, SplitError,
-    SplitOrder, Spread, UpgradeError, VouchError,
+    SplitOrder, Spread, UpgradeError, VouchError, check_region_names,
 };
 pub use assembly::{Node, start};
 pub use budget::{Budget, Share};
@@ -49,7 +49,7 @@ pub use config::{Config, Settings, StartError};
 pub use front::{Front, Headcount};
 pub use older_cluster::{OlderCluster, refuse_older_cluster};
 pub use placement::{
-    ClusterStatus, GroupStatus, Health, NodeState, NodeStatus, Refusal, RegionStatus, Role,
-    ShardStatus, Standing, Unavailable,
+    ClusterStatus, GroupStatus, Health, MIN_REGIONS, NodeState, NodeStatus, Refusal, RegionStatus,
+    Role, ShardStatus, Standing, Unavailable,
 };
 pub use shard::{Discard, Fate};

@@ -34,11 +34,11 @@ pub struct Args {
 struct Drill {
     /// Schedules and faults, separated by commas
     ///
-    /// A schedule is short, relays, recovery, partitions, grey, disks, changes, losses, overload, or tour (the
+    /// A schedule is short, regions, relays, recovery, partitions, grey, disks, changes, losses, overload, or tour (the
     /// last seven). A fault is random, or HARM:VICTIM. The harms are kill, freeze, cut, mute, deafen,
     /// split, cut-link, cut-oracles, slow, starve, wipe, rollback, standoff, flip-log, flip-store, fill,
     /// restart, grow, drain, lose, replace, kill-splitting, kill-moving, zone, blackout and last-copy. The
-    /// victims are coordinator, data, primary, standby, relay and all.
+    /// victims are coordinator, data, primary, standby, relay, region and all.
     #[arg(long, default_value = "tour")]
     schedule: Schedule,
     /// How many times to go through the schedule
@@ -148,7 +148,7 @@ impl Drill {
         let stop = Stop::catch()?;
         eprintln!("Starting a cluster...");
         let cluster_folder = self.dir.join(CLUSTER_FOLDER);
-        let shape = self.shape.clone().with_relays(self.schedule.needs_relays());
+        let shape = self.shape.clone().suited_to(&self.schedule);
         let cluster = Cluster::start(&cluster_folder, &shape)?;
         let mut recording = Recording::start(cluster.target()?, self.load.clone(), &self.dir)?;
         let performed = self.perform(&cluster, &mut recording, &stop);

@@ -21,6 +21,5 @@ mod recorder;
 mod report;
 mod stage;
 mod stop;
-mod threads;
 
 pub use cli::{Args, main};

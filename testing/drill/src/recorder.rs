@@ -62,7 +62,7 @@ struct Scene {
 impl Recording {
     /// Loads the tables and sets the clients going.
     pub fn start(target: Target, load: Load, folder: &Path) -> anyhow::Result<Self> {
-        let runtime = crate::threads::runtime()?;
+        let runtime = local::threads::runtime()?;
         let coordinators = target.coordinators().to_vec();
         runtime.block_on(load.open_accounts(&target))?;
         let layout = runtime.block_on(tables::create(&target));

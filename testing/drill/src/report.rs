@@ -40,7 +40,7 @@ fn targets(findings: &Findings) -> String {
         missed => format!("Missed: {missed}, marked with !."),
     };
     format!(
-        "Targets: commits on every shard within 2 s; with a coordinator lost, reads within 100 ms \
+        "Targets: commits on every shard within 2 s, or 1.5 s when a region is lost; with a coordinator lost, reads within 100 ms \
          and blocked writers within 2 s; no errors but 40001 and 40003, and under a planned \
          change none but conflicts; no elections under overload; with a link cut, reads and \
          writers through every coordinator within 2 s; leads off a node that is cut from the \

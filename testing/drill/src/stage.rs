@@ -4,7 +4,6 @@
 //! and commits. That keeps the faults within the promises, and makes each recovery measurable by itself.
 
 mod backup;
-mod caller;
 mod changes;
 mod cluster;
 mod errand;
@@ -12,7 +11,6 @@ mod folders;
 mod grey;
 mod harms;
 mod losses;
-mod relay;
 mod schedule;
 
 use std::collections::BTreeSet;
@@ -59,6 +57,9 @@ impl Stage<'_> {
         if harm == Harm::Overload {
             // Its target is no election at all, so none that was ordered earlier may be still to come.
             self.await_steady_leads()?;
+        }
+        if victim == Victim::Region {
+            self.await_status(leaders_abroad)?;
         }
         let before = self.settle()?;
         let nodes = match (harm, victim) {
@@ -107,11 +108,12 @@ impl Stage<'_> {
             Victim::Data => node.leaders > 0,
             Victim::Primary => node.primary,
             Victim::Standby => node.role == Role::Oracle && !node.primary,
+            Victim::Region => node.region() == status.regions.first().map(|it| &*it.name),
             Victim::All => true,
         });
         let names: Vec<_> = nodes.map(|node| node.name.clone()).collect();
         match victim {
-            Victim::All => Ok(names),
+            Victim::Region | Victim::All => Ok(names),
             _ => Ok(vec![
                 self.random.choice(names).context("there is no such node")?,
             ]),
@@ -232,6 +234,14 @@ fn unplanned_elections(old: &GroupStatus, new: &GroupStatus) -> Option<u64> {
         && preferred == new.leader.as_ref();
     let rise = new.term?.0.saturating_sub(old.term?.0);
     is_unmoved.then(|| rise.saturating_sub(was_handed_over.into()))
+}
+
+/// Complains until the preferred region leads everything, and could be lost.
+fn leaders_abroad(status: &ClusterStatus) -> Option<String> {
+    let first = status.regions.first()?;
+    let leads_all = first.primary && first.leaders == status.shards.len();
+    (!leads_all || !first.can_be_lost)
+        .then(|| format!("region {} does not lead, or could not be lost", first.name))
 }
 
 fn sickness(status: &ClusterStatus) -> Option<String> {

@@ -16,7 +16,7 @@ use tls::OperatorFolder;
 use crate::plan::Plan;
 use crate::ports::Reservation;
 use crate::process::{END_TIMEOUT, POLL, Process, State};
-use crate::{Error, LocalNode, Shape};
+use crate::{Error, LocalNode, Regions, Shape};
 
 const SHARING: &str = "LEDGERLINE_SHARING";
 /// Longer than any node takes to wind down.
@@ -25,9 +25,10 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(12);
 /// A handle on a local cluster. Dropping it leaves the nodes running.
 #[derive(Clone)]
 pub struct Cluster {
-    binary: PathBuf,
+    pub(crate) binary: PathBuf,
     dir: PathBuf,
     shape: Shape,
+    regions: Regions,
     nodes: Vec<LocalNode>,
     /// Keeps the ports of the nodes that this handle planned their own, even while one is down.
     reservations: Vec<Arc<Reservation>>,
@@ -40,7 +41,17 @@ impl Cluster {
     /// Plans a cluster in `dir`, which must be empty or absent, and starts nothing. Its nodes will
     /// be run from `binary`.
     pub fn create(binary: &Path, dir: &Path, shape: Shape) -> Result<Self, Error> {
-        let (plan, reservation) = Plan::draw(shape)?;
+        Self::create_in(binary, dir, shape, &Regions::default())
+    }
+
+    /// The same, with the nodes of each role dealt among `regions` in turn.
+    pub fn create_in(
+        binary: &Path,
+        dir: &Path,
+        shape: Shape,
+        regions: &Regions,
+    ) -> Result<Self, Error> {
+        let (plan, reservation) = Plan::draw(shape, regions)?;
         fs::create_dir_all(dir).map_err(Error::at(dir))?;
         let _lock = lock(dir)?;
         let mut contents = fs::read_dir(dir).map_err(Error::at(dir))?.flatten();
@@ -67,6 +78,7 @@ impl Cluster {
             binary: binary.to_owned(),
             shape: plan.shape(),
             nodes: plan.nodes(&dir),
+            regions: plan.regions,
             dir,
             reservations: Vec::new(),
             defaults: Vec::new(),
@@ -93,7 +105,12 @@ impl Cluster {
 
     /// Plans one more node, which is not started.
     pub fn add(&mut self, role: Role) -> Result<LocalNode, Error> {
-        let (name, reservation) = self.revise(|plan| plan.add(role))?;
+        self.add_in(role, self.regions.clone().names())
+    }
+
+    /// The same, in the first of `regions` that has the fewest nodes of that role.
+    pub fn add_in(&mut self, role: Role, regions: &[String]) -> Result<LocalNode, Error> {
+        let (name, reservation) = self.revise(|plan| plan.add(role, regions))?;
         self.reservations.push(Arc::new(reservation));
         self.node(&name).cloned()
     }
@@ -126,6 +143,26 @@ impl Cluster {
 
     pub fn shape(&self) -> Shape {
         self.shape
+    }
+
+    /// The regions with which it was planned.
+    pub fn regions(&self) -> &Regions {
+        &self.regions
+    }
+
+    /// The round trip that the relays are to add between two nodes.
+    pub fn round_trip(&self, one: &str, other: &str) -> Duration {
+        let region = |name| self.node(name).ok()?.region();
+        let regions = region(one).zip(region(other));
+        regions.map_or(Duration::ZERO, |(one, other)| {
+            self.regions.round_trip(one, other)
+        })
+    }
+
+    /// The name and the pid of each node that is running.
+    pub fn processes(&self) -> Vec<(String, u32)> {
+        let named = |node: &LocalNode| Some((node.name.clone(), self.pid(&node.name)?));
+        self.nodes.iter().filter_map(named).collect()
     }
 
     /// The oracles, then the data nodes, then the coordinators.
@@ -176,18 +213,24 @@ impl Cluster {
     pub fn launch(&self, name: &str) -> Result<(), Error> {
         let node = self.node(name)?;
         let _lock = lock(&self.dir)?;
+        self.launch_relay()?;
         if self.pid(name).is_some() {
             return Ok(());
         }
-        self.await_end(name)?;
-        let record = self.record(name);
-        for folder in [&node.log, &record].iter().filter_map(|it| it.parent()) {
-            fs::create_dir_all(folder).map_err(Error::at(folder))?;
-        }
-        let log = File::options().create(true).append(true).open(&node.log);
-        let log = log.map_err(Error::at(&node.log))?;
         let mut command = self.command(node);
         self.equip(node, &mut command)?;
+        self.spawn(name, command, &node.log)
+    }
+
+    /// Runs `command` as the process `name`, once its last life has ended.
+    pub(crate) fn spawn(&self, name: &str, command: Command, log: &Path) -> Result<(), Error> {
+        self.await_end(name)?;
+        let record = self.record(name);
+        for folder in [log, &record].iter().filter_map(|it| it.parent()) {
+            fs::create_dir_all(folder).map_err(Error::at(folder))?;
+        }
+        let opened = File::options().create(true).append(true).open(log);
+        let log = opened.map_err(Error::at(log))?;
         Process::spawn(command, log, &record).map_err(Error::at(&self.binary))?;
         Ok(())
     }
@@ -216,7 +259,7 @@ impl Cluster {
 
     /// Ends every node. They are killed: whatever was acknowledged is already on their disks.
     pub fn stop(&self) -> Result<(), Error> {
-        self.kill_all(&self.nodes)
+        self.kill_all(&self.nodes).and(self.kill_relay())
     }
 
     /// Ends every node gently: first the coordinators, once their transactions have ended.
@@ -225,7 +268,7 @@ impl Cluster {
         let (coordinators, rest): (Vec<_>, Vec<_>) =
             nodes.partition(|it| it.role == Role::Coordinator);
         let first = self.terminate(&coordinators);
-        self.terminate(&rest).and(first)
+        self.terminate(&rest).and(first).and(self.kill_relay())
     }
 
     /// Asks the nodes to wind down, waking any that is frozen, and kills those that do not.
@@ -276,6 +319,7 @@ impl Cluster {
         command.args(["--listen", node.address().as_str()]);
         command.args(["--advertise", node.advertised_address().as_str()]);
         command.args(["--join", &join.collect::<Vec<_>>().join(",")]);
+        command.args(node.zone.iter().map(|it| format!("--zone={it}")));
         // As a variable, it means nothing to an earlier release.
         command.envs(
             node.http_address()
@@ -300,7 +344,7 @@ impl Cluster {
         self.nodes.iter().filter(|node| node.role == role).count() + left
     }
 
-    fn await_end(&self, name: &str) -> Result<(), Error> {
+    pub(crate) fn await_end(&self, name: &str) -> Result<(), Error> {
         let (process, deadline) = (self.process(name), Instant::now() + END_TIMEOUT);
         while process.is_some_and(|process| process.state() != State::Ended) {
             if Instant::now() > deadline {
@@ -315,7 +359,7 @@ impl Cluster {
         Process::recorded(&self.record(name))
     }
 
-    fn record(&self, name: &str) -> PathBuf {
+    pub(crate) fn record(&self, name: &str) -> PathBuf {
         self.dir.join("pids").join(name)
     }
 }

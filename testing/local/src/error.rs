@@ -42,6 +42,8 @@ pub enum Error {
     #[error(transparent)]
     Init(#[from] node::InitError),
     #[error(transparent)]
+    Regions(#[from] node::RegionsError),
+    #[error(transparent)]
     Unavailable(#[from] node::Unavailable),
     #[error("cannot use {path}: {error}")]
     File { path: PathBuf, error: io::Error },

@@ -9,8 +9,8 @@ use base::Address;
 use node::Role;
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
 use crate::ports::{self, Reservation};
+use crate::{Error, Regions};
 
 const PLAN_FILE: &str = "cluster.json";
 const ORACLES: usize = 3;
@@ -60,12 +60,16 @@ pub enum Wiring {
     Direct,
     /// Each node advertises a second port, from which the caller must relay to its first.
     Relayed,
+    /// The same, but a background process of the cluster relays, and delays the links between regions.
+    Delayed,
 }
 
 #[derive(Clone, Debug)]
 pub struct LocalNode {
     pub name: String,
     pub role: Role,
+    /// `REGION/NUMBER`, if the cluster has regions.
+    pub zone: Option<String>,
     pub dir: PathBuf,
     pub log: PathBuf,
     /// Where it listens for other nodes.
@@ -77,6 +81,10 @@ pub struct LocalNode {
 }
 
 impl LocalNode {
+    pub fn region(&self) -> Option<&str> {
+        region_of(&self.zone)
+    }
+
     pub fn address(&self) -> Address {
         loopback(self.port)
     }
@@ -99,6 +107,10 @@ impl LocalNode {
     }
 }
 
+fn region_of(zone: &Option<String>) -> Option<&str> {
+    Some(zone.as_ref()?.split_once('/')?.0)
+}
+
 fn loopback(port: u16) -> Address {
     format!("127.0.0.1:{port}").as_str().into()
 }
@@ -113,6 +125,8 @@ pub struct Plan {
     is_public: bool,
     /// `None` if an earlier release planned it.
     copies: Option<usize>,
+    #[serde(default)]
+    pub regions: Regions,
     /// Once set, `init` is never run again: emptied folders must not become a new cluster.
     pub founded: bool,
 }
@@ -122,6 +136,7 @@ pub struct Plan {
 struct Seat {
     role: Role,
     number: usize,
+    zone: Option<String>,
     port: u16,
     advertised_port: u16,
     sql_port: Option<u16>,
@@ -138,7 +153,7 @@ impl Seat {
 }
 
 impl Plan {
-    pub fn draw(shape: Shape) -> Result<(Self, Reservation), Error> {
+    pub fn draw(shape: Shape, regions: &Regions) -> Result<(Self, Reservation), Error> {
         check_size(shape)?;
         let sql_ports = |first: u16| (first..=u16::MAX).take(shape.coordinators);
         (shape.sql_port.into_iter().flat_map(sql_ports)).try_for_each(ports::check_free)?;
@@ -148,6 +163,7 @@ impl Plan {
             security: shape.security,
             is_public: shape.is_public,
             copies: Some(shape.copies),
+            regions: regions.clone(),
             founded: false,
         };
         let node_ports = plan.ports_for(ORACLES + shape.data_nodes + shape.coordinators);
@@ -155,17 +171,18 @@ impl Plan {
         let reservation = Reservation::choose(count, shape.sql_port, &[])?;
         let mut ports = reservation.first..;
         let first_sql_port = (shape.sql_port).unwrap_or(reservation.first + node_ports as u16);
-        (0..ORACLES).for_each(|_| plan.seat(Role::Oracle, &mut ports, None));
-        (0..shape.data_nodes).for_each(|_| plan.seat(Role::Data, &mut ports, None));
+        let regions = regions.names();
+        (0..ORACLES).for_each(|_| plan.seat(Role::Oracle, regions, &mut ports, None));
+        (0..shape.data_nodes).for_each(|_| plan.seat(Role::Data, regions, &mut ports, None));
         for sql_port in sql_ports(first_sql_port) {
-            plan.seat(Role::Coordinator, &mut ports, Some(sql_port));
+            plan.seat(Role::Coordinator, regions, &mut ports, Some(sql_port));
         }
         Ok((plan, reservation))
     }
 
-    /// Plans one more node, and returns its name. A coordinator's SQL port follows the others', if
+    /// Plans one more node in one of `regions`, and returns its name. A coordinator's SQL port follows the others', if
     /// that one is free.
-    pub fn add(&mut self, role: Role) -> Result<(String, Reservation), Error> {
+    pub fn add(&mut self, role: Role, regions: &[String]) -> Result<(String, Reservation), Error> {
         let ports_of = |seat: &Seat| {
             [
                 Some(seat.port),
@@ -180,7 +197,7 @@ impl Plan {
         let following = last_sql_port.and_then(|port| port.checked_add(1));
         let following = following.filter(|it| !own.contains(it) && ports::is_unclaimed(*it));
         let sql_port = (role == Role::Coordinator).then(|| following.unwrap_or(reservation.first));
-        self.seat(role, &mut (reservation.first + 1..), sql_port);
+        self.seat(role, regions, &mut (reservation.first + 1..), sql_port);
         check_size(self.shape())?;
         Ok((self.seats[self.seats.len() - 1].name(), reservation))
     }
@@ -193,16 +210,30 @@ impl Plan {
     fn ports_for(&self, nodes: usize) -> usize {
         match self.wiring {
             Wiring::Direct => 2 * nodes,
-            Wiring::Relayed => 3 * nodes,
+            Wiring::Relayed | Wiring::Delayed => 3 * nodes,
         }
     }
 
-    fn seat(&mut self, role: Role, ports: &mut RangeFrom<u16>, sql_port: Option<u16>) {
+    /// The node goes to the first of `regions` that has the fewest of its role.
+    fn seat(
+        &mut self,
+        role: Role,
+        regions: &[String],
+        ports: &mut RangeFrom<u16>,
+        sql_port: Option<u16>,
+    ) {
+        let peers_in = |region: &str| {
+            let is_peer = |it: &&Seat| it.role == role && region_of(&it.zone) == Some(region);
+            self.present().filter(is_peer).count()
+        };
+        let region = regions.iter().min_by_key(|it| peers_in(it));
+        let zone = region.map(|it| format!("{it}/{}", peers_in(it) + 1));
         let port = ports.start;
         ports.start += self.ports_for(1) as u16;
         self.seats.push(Seat {
             role,
             number: self.seats.iter().filter(|seat| seat.role == role).count() + 1,
+            zone,
             port,
             advertised_port: ports.start - 2,
             sql_port,
@@ -233,6 +264,7 @@ impl Plan {
         let nodes = self.present().map(|seat| LocalNode {
             name: seat.name(),
             role: seat.role,
+            zone: seat.zone.clone(),
             dir: dir.join(seat.name()),
             log: dir.join("logs").join(format!("{}.log", seat.name())),
             port: seat.port,

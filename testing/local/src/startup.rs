@@ -9,6 +9,7 @@ use base::Host;
 use futures_lite::future;
 use node::{Admin, InitError, InitOptions, NodeState, Refusal};
 
+use crate::cluster::lock;
 use crate::plan::Plan;
 use crate::{Cluster, Error, LocalNode};
 
@@ -75,6 +76,8 @@ impl<'a> Startup<'a> {
     }
 
     async fn start_all(&mut self) -> Result<(), Error> {
+        // The relay may be all that has stopped.
+        lock(self.cluster.dir()).and_then(|_lock| self.cluster.launch_relay())?;
         for node in self.cluster.clone().nodes() {
             // A node that was killed a moment ago has a pid, but no longer answers.
             if self.cluster.pid(&node.name).is_some() {
@@ -141,13 +144,19 @@ impl<'a> Startup<'a> {
             data_nodes: Some(self.cluster.shape().data_nodes),
             timeout: TIMEOUT,
         };
-        match self.admin.init(options).await {
-            Ok(_) | Err(InitError::AlreadyFounded) => self.cluster.clone().revise(|plan| {
-                plan.founded = true;
-                Ok(())
-            }),
-            Err(error) => Err(error.into()),
+        let regions = self.cluster.regions().names();
+        match self.admin.init_in(regions, options).await {
+            // An earlier start may have been interrupted before it had listed the regions.
+            Err(InitError::AlreadyFounded) if !regions.is_empty() => {
+                self.admin.prefer_regions(regions).await?;
+            }
+            Ok(_) | Err(InitError::AlreadyFounded) => {}
+            Err(error) => return Err(error.into()),
         }
+        self.cluster.clone().revise(|plan| {
+            plan.founded = true;
+            Ok(())
+        })
     }
 
     async fn rejoin(&self, node: &LocalNode) -> Result<Option<String>, Error> {

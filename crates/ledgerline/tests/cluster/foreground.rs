@@ -10,7 +10,7 @@ use crate::demo::Running;
 use crate::fixture::{BINARY, ledgerline};
 
 /// The SQL port and the folder of a cluster that has said that it serves.
-fn await_serving(run: &mut Running) -> (u16, String) {
+pub fn await_serving(run: &mut Running) -> (u16, String) {
     let line = run.expect_line("serving SQL on 127.0.0.1:");
     let port = line.split([':', ',', ' ']).find_map(|it| it.parse().ok());
     let line = run.expect_line("ledgerline status --dir ");
@@ -18,9 +18,17 @@ fn await_serving(run: &mut Running) -> (u16, String) {
 }
 
 fn psql(dir: &str, sql: &str) -> String {
-    let script = r#"eval "$("$0" local env --dir "$1")" && psql -XAtqc "$2""#;
+    psql_with(dir, "", sql)
+}
+
+pub fn psql_at(dir: &str, port: u16, sql: &str) -> String {
+    psql_with(dir, &format!("-p {port}"), sql)
+}
+
+fn psql_with(dir: &str, options: &str, sql: &str) -> String {
+    let script = r#"eval "$("$0" local env --dir "$1")" && psql $3 -XAtqc "$2""#;
     let mut shell = std::process::Command::new("sh");
-    let shell = shell.args(["-c", script, BINARY, dir, sql]);
+    let shell = shell.args(["-c", script, BINARY, dir, sql, options]);
     printed(shell.output().unwrap())
 }
 

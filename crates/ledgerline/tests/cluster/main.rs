@@ -27,6 +27,7 @@ mod oracles;
 mod privileges;
 mod protocol;
 mod quillpay;
+mod regions;
 mod rolling;
 mod scripts;
 mod security;

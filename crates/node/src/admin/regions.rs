@@ -196,7 +196,8 @@ fn leads_all_that_it_holds(region: &RegionStatus, status: &ClusterStatus) -> boo
     })
 }
 
-pub(super) fn check_names(names: &[String]) -> Result<(), RegionsError> {
+/// Checks that each of `names` could name a region, and that none is repeated.
+pub fn check_names(names: &[String]) -> Result<(), RegionsError> {
     let mut seen = BTreeSet::new();
     let is_bad = |name: &&String| {
         name.is_empty()

@@ -12,6 +12,7 @@ use crate::record::{BROKEN, Did, Fault, Harm, INTERRUPTED, Record, SILENT, Victi
 const MAX_READ: Duration = Duration::from_millis(100);
 const MAX_BLOCKED: Duration = Duration::from_secs(2);
 const MAX_GAP: Duration = Duration::from_secs(2);
+const MAX_GAP_FOR_A_REGION: Duration = Duration::from_millis(1500);
 const CONFLICT: &str = "40001";
 const OUTCOME_UNKNOWN: &str = "40003";
 const STOPPING: &str = "57P01";
@@ -62,10 +63,14 @@ impl Recovery {
             Victim::Coordinator => (Some(MAX_READ), Some(MAX_BLOCKED)),
             _ => (None, None),
         };
+        let max_gap = match fault.victim {
+            Victim::Region => MAX_GAP_FOR_A_REGION,
+            _ => MAX_GAP,
+        };
         Self {
             longest_read: within(longest(|did| matches!(did, Did::Read { .. })), max_read),
             longest_blocked: within(longest(|did| did == Did::Contend), max_blocked),
-            longest_gap: within(worst_gap, (!must_stall(fault)).then_some(MAX_GAP)),
+            longest_gap: within(worst_gap, (!must_stall(fault)).then_some(max_gap)),
             gaps,
             elections: Figure {
                 value: fault.elections,

@@ -98,7 +98,7 @@ impl Court<'_> {
     fn forward(&self) -> Verdict {
         let timestamps = timestamps::all(self.record).len();
         let failovers = self.faults(|fault| {
-            matches!(fault.victim, Victim::Primary | Victim::All)
+            matches!(fault.victim, Victim::Primary | Victim::Region | Victim::All)
                 && fault.harm != Harm::Overload
                 && fault.harm != Harm::CutLink
         });

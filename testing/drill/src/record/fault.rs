@@ -105,6 +105,8 @@ pub enum Victim {
     Standby,
     /// A data node through which coordinators reach the others.
     Relay,
+    /// Every node of the preferred region.
+    Region,
     All,
 }
 
@@ -204,6 +206,7 @@ impl fmt::Display for Fault {
             Victim::Data => "a data node",
             Victim::Primary => "the primary",
             Victim::Relay => "a relay",
+            Victim::Region => "the preferred region",
             Victim::Standby => "a standby",
             Victim::All => "everything",
         };

@@ -87,7 +87,7 @@ impl<'a> Backup<'a> {
 
     /// Sums every table as of a moment under load, and again once that moment is restored.
     pub fn restore(mut self) -> Result<Restored> {
-        let runtime = crate::threads::runtime()?;
+        let runtime = local::threads::runtime()?;
         let (moment, expected) = runtime.block_on(sum_tables(&self.cluster.target()?))?;
         let (binary, folder) = (std::env::current_exe()?, self.folder.join("restored"));
         let mut scratch = Scratch(local::Cluster::create(

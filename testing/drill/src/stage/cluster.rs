@@ -5,18 +5,22 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Result, bail};
-use local::{ClusterStatus, LocalNode, Signal, Wiring};
+use local::relay::Network;
+use local::{ClusterStatus, LocalNode, Regions, Signal, Wiring};
 use placement::Role;
 use workload::{Login, Target};
 
 use super::errand::Errand;
-use super::relay::Network;
+use super::schedule::Schedule;
 
 /// So that history is cleared away throughout, and a lost node is replaced while the drill waits.
 const HASTE: [(&str, &str); 2] = [
     ("LEDGERLINE_RETENTION", "1s"),
     ("LEDGERLINE_REPLACE_AFTER", "20s"),
 ];
+
+/// Those of a drill that loses one.
+const REGIONS: [&str; 3] = ["east", "central", "west"];
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Cluster")]
@@ -30,14 +34,29 @@ pub struct Shape {
     /// The first coordinator's SQL port [default: any that is free]
     #[arg(long)]
     port: Option<u16>,
+    /// For a drill that loses a region: the milliseconds from east to central, east to west, and central to west
+    #[arg(
+        long,
+        value_name = "MS,MS,MS",
+        value_delimiter = ',',
+        default_value = "10,60,60"
+    )]
+    round_trips: Vec<u16>,
+    /// Whether the cluster is stretched over [`REGIONS`].
+    #[arg(skip)]
+    has_regions: bool,
     /// Whether coordinators reach the data nodes through one of them, as in a large cluster.
     #[arg(skip)]
     has_relays: bool,
 }
 
 impl Shape {
-    pub fn with_relays(self, has_relays: bool) -> Self {
-        Self { has_relays, ..self }
+    pub fn suited_to(self, schedule: &Schedule) -> Self {
+        Self {
+            has_relays: schedule.needs_relays(),
+            has_regions: schedule.needs_regions(),
+            ..self
+        }
     }
 }
 
@@ -53,6 +72,10 @@ pub struct Cluster {
 impl Cluster {
     pub fn start(folder: &Path, shape: &Shape) -> Result<Self> {
         let has_relays = shape.has_relays;
+        let regions = match shape.has_regions {
+            true => Regions::new(REGIONS.map(String::from).into(), shape.round_trips.clone())?,
+            false => Regions::default(),
+        };
         let shape = local::Shape {
             data_nodes: shape.data_nodes,
             coordinators: shape.coordinators.into(),
@@ -60,7 +83,8 @@ impl Cluster {
             wiring: Wiring::Relayed,
             ..local::Shape::default()
         };
-        let mut local = local::Cluster::create(&std::env::current_exe()?, folder, shape)?;
+        let mut local =
+            local::Cluster::create_in(&std::env::current_exe()?, folder, shape, &regions)?;
         // A drill means the same on any machine.
         local.set_default("LEDGERLINE_MEMORY", "1GiB");
         local.set_default("LEDGERLINE_THREADS", "2");
@@ -72,7 +96,7 @@ impl Cluster {
         }
         let local = Arc::new(Mutex::new(local));
         let shared = local.clone();
-        let network = Network::new(move || processes(&shared))?;
+        let network = Network::of(move || lock(&shared).clone())?;
         let aside = Mutex::default();
         let cluster = Self {
             local,
@@ -80,7 +104,10 @@ impl Cluster {
             aside,
         };
         let local = cluster.local();
-        local.nodes().iter().try_for_each(|it| cluster.relay(it))?;
+        local
+            .nodes()
+            .iter()
+            .try_for_each(|it| cluster.network.relay_for(it))?;
         local.start()?;
         Ok(cluster)
     }
@@ -88,7 +115,7 @@ impl Cluster {
     /// Starts a new node, and returns its name.
     pub fn add(&self, role: Role) -> Result<String> {
         let node = lock(&self.local).add(role)?;
-        self.relay(&node)?;
+        self.network.relay_for(&node)?;
         self.launch(&node.name)?;
         Ok(node.name)
     }
@@ -123,16 +150,9 @@ impl Cluster {
         lock(&self.local).clone()
     }
 
-    fn relay(&self, node: &LocalNode) -> Result<()> {
-        let (front, back) = (node.advertised_address(), node.address());
-        self.network
-            .relay(&node.name, front.as_str(), back.as_str())?;
-        Ok(())
-    }
-
     /// The name and the id of each that runs.
     pub fn processes(&self) -> Vec<(String, u32)> {
-        processes(&self.local)
+        self.local().processes()
     }
 
     pub fn network(&self) -> &Network {
@@ -230,12 +250,6 @@ impl Cluster {
             let _the_last_read_will_tell = self.thaw(name).and_then(|()| self.launch(name));
         }
     }
-}
-
-fn processes(local: &Mutex<local::Cluster>) -> Vec<(String, u32)> {
-    let known = lock(local).clone();
-    let named = |node: &LocalNode| Some((node.name.clone(), known.pid(&node.name)?));
-    known.nodes().iter().filter_map(named).collect()
 }
 
 fn lock<T>(shared: &Mutex<T>) -> MutexGuard<'_, T> {

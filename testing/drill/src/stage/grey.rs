@@ -3,9 +3,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use local::relay::{Cut, Direction};
 use placement::{ClusterStatus, NodeStatus, Role};
 
-use super::relay::{Cut, Direction};
 use super::{POLL_PAUSE, Stage, elections};
 use crate::record::{Fault, Reaction, Victim};
 
@@ -28,7 +28,7 @@ impl Stage<'_> {
             Victim::Coordinator => node.leaders > 0,
             Victim::Data | Victim::Relay => node.name != victim && shares_a_shard(node),
             Victim::Primary => node.role == Role::Coordinator,
-            Victim::Standby | Victim::All => node.primary,
+            Victim::Standby | Victim::Region | Victim::All => node.primary,
         });
         let peers: Vec<_> = peers.map(|node| node.name.clone()).collect();
         let peer = self.random.choice(peers).context("it has no such peer")?;

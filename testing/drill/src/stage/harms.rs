@@ -2,9 +2,9 @@
 
 use anyhow::Result;
 use base::ShardId;
+use local::relay::{Cut, Direction};
 use placement::{ClusterStatus, GroupStatus};
 
-use super::relay::{Cut, Direction};
 use super::{Stage, folders, trouble};
 use crate::record::{Fault, Harm, Standoff, Victim};
 use crate::recorder::SURGE_CLIENTS;
@@ -14,7 +14,7 @@ impl Stage<'_> {
         let node = &fault.nodes[0].clone();
         match fault.harm {
             Harm::Kill => self.kill(&fault.nodes),
-            Harm::Freeze => self.freeze(node),
+            Harm::Freeze => self.freeze(&fault.nodes),
             Harm::Cut => self.cut(&fault.nodes, Direction::Both),
             Harm::Mute => self.cut(&fault.nodes, Direction::Outgoing),
             Harm::Deafen => self.cut(&fault.nodes, Direction::Incoming),
@@ -81,10 +81,10 @@ impl Stage<'_> {
             .try_for_each(|node| self.cluster.bring_back(node))
     }
 
-    fn freeze(&mut self, node: &str) -> Result<()> {
-        self.cluster.freeze(node)?;
+    fn freeze(&mut self, nodes: &[String]) -> Result<()> {
+        nodes.iter().try_for_each(|it| self.cluster.freeze(it))?;
         self.stop.sleep(self.hold)?;
-        self.cluster.thaw(node)
+        nodes.iter().try_for_each(|it| self.cluster.thaw(it))
     }
 
     fn cut(&mut self, nodes: &[String], direction: Direction) -> Result<()> {

@@ -21,7 +21,9 @@ const CHANGES: &str = "restart:all,restart:coordinator,grow:data,kill-splitting:
 const LOSSES: &str = "zone:all,blackout:all,last-copy:data,last-copy:primary";
 /// The tour leaves these out, since a drill that has any of them uses relays throughout.
 const RELAYS: &str = "kill:relay,freeze:relay,cut:relay,cut-link:relay";
-const NAMED: [(&str, &str); 9] = [
+/// These stand alone, on a cluster that is stretched over three regions.
+const REGIONS: &str = "kill:region,freeze:region,cut:region";
+const NAMED: [(&str, &str); 10] = [
     ("short", SHORT),
     ("recovery", RECOVERY),
     ("partitions", PARTITIONS),
@@ -30,6 +32,7 @@ const NAMED: [(&str, &str); 9] = [
     ("changes", CHANGES),
     ("losses", LOSSES),
     ("relays", RELAYS),
+    ("regions", REGIONS),
     (
         "tour",
         "recovery,partitions,grey,disks,changes,losses,overload",
@@ -45,16 +48,28 @@ enum Item {
     Random,
 }
 
+impl Item {
+    fn strikes_a_region(&self) -> bool {
+        matches!(self, Self::Fault(_, Victim::Region))
+    }
+}
+
 impl Schedule {
     pub fn needs_relays(&self) -> bool {
         (self.0.iter()).any(|it| matches!(it, Item::Fault(_, Victim::Relay)))
+    }
+
+    pub fn needs_regions(&self) -> bool {
+        self.0.iter().any(Item::strikes_a_region)
     }
 
     pub fn draw(&self, rounds: usize, random: &mut fastrand::Rng) -> Vec<(Harm, Victim)> {
         let harms = Harm::value_variants().iter().copied();
         let with_victims = |harm| Victim::value_variants().iter().map(move |&it| (harm, it));
         let possible = harms.flat_map(with_victims).filter(is_possible);
-        let possible: Vec<_> = possible.filter(|it| it.1 != Victim::Relay).collect();
+        let possible: Vec<_> = possible
+            .filter(|it| !matches!(it.1, Victim::Relay | Victim::Region))
+            .collect();
         let items = self.0.iter().cycle().take(self.0.len() * rounds);
         let faults = items.map(|item| match *item {
             Item::Fault(harm, victim) => (harm, victim),
@@ -79,7 +94,11 @@ impl FromStr for Schedule {
                 }
             }
         }
-        Ok(Self(items))
+        let schedule = Self(items);
+        if schedule.needs_regions() && !schedule.0.iter().all(Item::strikes_a_region) {
+            return Err("a drill that loses a region can have no other faults".into());
+        }
+        Ok(schedule)
     }
 }
 
@@ -93,6 +112,10 @@ fn parse_fault(word: &str) -> Option<Item> {
 fn is_possible(&(harm, victim): &(Harm, Victim)) -> bool {
     match (harm, victim) {
         (_, Victim::Relay) => matches!(harm, Harm::Kill | Harm::Freeze | Harm::Cut | Harm::CutLink),
+        (_, Victim::Region) => matches!(
+            harm,
+            Harm::Kill | Harm::Freeze | Harm::Cut | Harm::Mute | Harm::Deafen
+        ),
         (Harm::Kill | Harm::Overload, Victim::All) | (Harm::Restart, _) => true,
         (Harm::Grow | Harm::Drain | Harm::Lose | Harm::KillSplitting | Harm::KillMoving, _) => {
             victim == Victim::Data
@@ -133,5 +156,6 @@ mod tests {
     #[test]
     fn a_fault_beyond_the_promises_is_refused() {
         assert!("wipe:all".parse::<Schedule>().is_err());
+        assert!("regions,blackout:all".parse::<Schedule>().is_err());
     }
 }

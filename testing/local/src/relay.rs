@@ -1,13 +1,16 @@
-//! A network that can be cut, without root: a TCP relay in front of each node.
+//! A network that can be cut or delayed, without root: a TCP relay in front of each node.
 //!
 //! A cut is silent. Nothing is reset, not even a close gets through, and what was sent meanwhile
 //! arrives after the healing, as TCP's retransmissions would bring it.
 
+mod background;
+mod caller;
+
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -15,11 +18,14 @@ use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
-use super::caller::{Callers, Processes};
+use self::caller::{Callers, Processes};
+use crate::{Cluster, Error, LocalNode};
 
 const BUFFER_BYTES: usize = 64 << 10;
 /// How many reads a slow link may have in flight.
 const MAX_IN_FLIGHT: usize = 4096;
+/// How late the runtime's timers fire on average. They count whole milliseconds.
+const TIMER_LATENESS: Duration = Duration::from_millis(1);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// Some nodes, set apart from all else. The default sets none apart.
@@ -50,28 +56,55 @@ pub struct Network {
 struct Shared {
     cut: watch::Sender<Cut>,
     callers: Callers,
+    round_trip: Box<RoundTrip>,
 }
 
+/// Says what distance adds to the round trip between two nodes, given their names.
+type RoundTrip = dyn Fn(&str, &str) -> Duration + Send + Sync;
+
 impl Network {
-    pub fn new(processes: impl Fn() -> Processes + Send + 'static) -> std::io::Result<Self> {
+    /// The network of the cluster that `current` returns, to which nodes may yet be added.
+    pub fn of(current: impl Fn() -> Cluster + Clone + Send + Sync + 'static) -> io::Result<Self> {
+        let same = current.clone();
+        Self::new(
+            move || current().processes(),
+            move |one, other| same().round_trip(one, other),
+        )
+    }
+
+    fn new(
+        processes: impl Fn() -> Processes + Send + 'static,
+        round_trip: impl Fn(&str, &str) -> Duration + Send + Sync + 'static,
+    ) -> io::Result<Self> {
         Ok(Self {
             runtime: crate::threads::runtime()?,
             shared: Arc::new(Shared {
                 cut: watch::Sender::default(),
                 callers: Callers::among(processes),
+                round_trip: Box::new(round_trip),
             }),
         })
     }
 
+    /// Passes connections from the address that `node` advertises to the one on which it listens.
+    pub fn relay_for(&self, node: &LocalNode) -> Result<(), Error> {
+        let (front, back) = (node.advertised_address(), node.address());
+        let port = node.advertised_port;
+        let relayed = self.relay(&node.name, front.as_str(), back.as_str());
+        relayed
+            .map(drop)
+            .map_err(|error| Error::PortUnusable { port, error })
+    }
+
     /// Passes connections from `front` to the node `name`, which listens on `back`.
-    pub fn relay(&self, name: &str, front: &str, back: &str) -> anyhow::Result<SocketAddr> {
-        let listener = self.runtime.block_on(TcpListener::bind(front));
-        let listener = listener.with_context(|| format!("cannot listen on {front}"))?;
+    fn relay(&self, name: &str, front: &str, back: &str) -> io::Result<SocketAddr> {
+        let listener = self.runtime.block_on(TcpListener::bind(front))?;
         let bound = listener.local_addr()?;
-        let accept = self
-            .shared
-            .clone()
-            .accept(listener, name.into(), back.parse()?);
+        let accept = self.shared.clone().accept(
+            listener,
+            name.into(),
+            back.parse().map_err(io::Error::other)?,
+        );
         self.runtime.spawn(accept);
         Ok(bound)
     }
@@ -103,19 +136,23 @@ impl Shared {
         mut front: TcpStream,
         callee: Arc<str>,
         back: SocketAddr,
-    ) -> std::io::Result<()> {
+    ) -> io::Result<()> {
         let mut back = TcpStream::connect(back).await?;
         front.set_nodelay(true)?;
         back.set_nodelay(true)?;
         let (from, to) = (front.peer_addr()?, front.local_addr()?);
         let caller = self.callers.name(from, to).await?;
+        let round_trip = (caller.as_deref()).map(|it| (self.round_trip)(it, &callee));
+        let distance = (round_trip.unwrap_or_default() / 2).saturating_sub(TIMER_LATENESS);
         let (caller, callee) = (caller.as_deref(), Some(&*callee));
 
         let (from_caller, to_caller) = front.split();
         let (from_callee, to_callee) = back.split();
         tokio::join!(
-            self.pump(from_caller, to_callee, |cut| cut.stops(caller, callee)),
-            self.pump(from_callee, to_caller, |cut| cut.stops(callee, caller)),
+            self.pump(from_caller, to_callee, distance, |cut| cut
+                .stops(caller, callee)),
+            self.pump(from_callee, to_caller, distance, |cut| cut
+                .stops(callee, caller)),
         );
         Ok(())
     }
@@ -124,6 +161,7 @@ impl Shared {
         &self,
         mut from: ReadHalf<'_>,
         mut to: WriteHalf<'_>,
+        distance: Duration,
         stops: impl Fn(&Cut) -> bool,
     ) {
         let (line, mut in_flight) = mpsc::channel(MAX_IN_FLIGHT);
@@ -135,16 +173,32 @@ impl Shared {
                 let delay = passable
                     .ok()
                     .and_then(|cut| cut.delay.filter(|_| stops(&cut)));
-                let due = delay.map(|delay| Instant::now() + delay);
+                let delay = distance + delay.unwrap_or_default();
+                let due = (!delay.is_zero()).then(|| Instant::now() + delay);
                 if length == 0 || line.send((due, buffer[..length].to_vec())).await.is_err() {
                     return;
                 }
             }
         };
         let writing = async move {
-            while let Some((due, bytes)) = in_flight.recv().await {
+            let mut next = None;
+            while let Some((due, mut bytes)) = match next.take() {
+                None => in_flight.recv().await,
+                next => next,
+            } {
                 if let Some(due) = due {
                     tokio::time::sleep_until(due).await;
+                }
+                // All that has fallen due goes in one write, which is what a busy link costs most for.
+                let now = Instant::now();
+                while next.is_none()
+                    && bytes.len() < BUFFER_BYTES
+                    && let Ok((due, more)) = in_flight.try_recv()
+                {
+                    match due.is_none_or(|it| it <= now) {
+                        true => bytes.extend_from_slice(&more),
+                        false => next = Some((due, more)),
+                    }
                 }
                 if to.write_all(&bytes).await.is_err() {
                     break;
@@ -183,6 +237,11 @@ mod tests {
 
     use super::*;
 
+    fn network(round_trip: Duration) -> Network {
+        let processes = || vec![("caller".into(), std::process::id())];
+        Network::new(processes, move |_, _| round_trip).unwrap()
+    }
+
     /// A connection from the node "caller" to another node, through its relay.
     fn connect(network: &Network) -> (TcpStream, TcpStream) {
         let back = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -199,7 +258,7 @@ mod tests {
 
     #[test]
     fn a_muted_caller_still_hears_and_is_heard_late_once_healed() {
-        let network = Network::new(|| vec![("caller".into(), std::process::id())]).unwrap();
+        let network = network(Duration::ZERO);
         let (mut caller, mut callee) = connect(&network);
         network.cut(Cut::around(&["caller".into()], Direction::Outgoing));
         caller.write_all(&[1]).unwrap();
@@ -209,6 +268,19 @@ mod tests {
 
         network.heal();
         assert_eq!(receive(&mut callee, None), Some(1));
+    }
+
+    #[test]
+    fn a_distant_link_delivers_late_and_in_order() {
+        let round_trip = Duration::from_millis(60);
+        let network = network(round_trip);
+        let (mut caller, mut callee) = connect(&network);
+        let began = Instant::now();
+        (0..200).for_each(|byte| caller.write_all(&[byte]).unwrap());
+        assert!((0..200).all(|byte| receive(&mut callee, None) == Some(byte)));
+        callee.write_all(&[1]).unwrap();
+        assert_eq!(receive(&mut caller, None), Some(1));
+        assert!(began.elapsed() >= round_trip - 2 * TIMER_LATENESS);
     }
 
     #[test]

@@ -98,8 +98,8 @@ def an_index_follows_a_grant_that_changes_what_a_name_in_its_function_means(db):
 
 @case("wrong", coordinators=1, control=False)
 def an_index_follows_a_new_owner_who_changes_what_a_name_in_its_function_means(db):
-    """An index's function runs as its owner."""
-    expect_a_true_index(db, TWO_RATES, BY_RATE, "RESET ROLE; ALTER FUNCTION bucket OWNER TO CURRENT_USER")
+    """An index's function runs as its owner. The table's owner must be allowed what that finds."""
+    expect_a_true_index(db, TWO_RATES, BY_RATE, "RESET ROLE; ALTER TABLE bills OWNER TO CURRENT_USER; ALTER FUNCTION bucket OWNER TO CURRENT_USER")
 
 
 @case("wrong", coordinators=1, control=False)
@@ -191,8 +191,13 @@ def a_rebuild_shows_no_row_to_a_role_that_may_not_read_it(db):
     session = with_bills(db, f"CREATE ROLE app; GRANT CREATE ON SCHEMA public TO app; SET ROLE app; {inner('RETURN n')}; RESET ROLE", "BEGIN RETURN same(n); END")
     told = []
     session.connection.add_notice_handler(lambda it: told.append((it.message_primary, it.message_detail, it.context)))
-    session(INDEX, "SET SESSION AUTHORIZATION app", inner("RAISE '%', n"), "ALTER ROLE app PASSWORD 'another'")
-    expect(len(told) == 1 and "1.26" not in str(told), told)
+    session(INDEX, "SET SESSION AUTHORIZATION app")
+    expect(session.error(inner("RAISE '%', n")) == "42501", "its change has been run on the rows")
+    # Once another has left the index unreadable, a change that might mend it runs nothing either.
+    session("RESET SESSION AUTHORIZATION", inner("RAISE '%', n"), "SET SESSION AUTHORIZATION app")
+    told.clear()
+    session("ALTER ROLE app PASSWORD 'another'", "GRANT EXECUTE ON FUNCTION same TO app")
+    expect(not told, told)
 
 
 A_STRANGERS_RATE = f"CREATE ROLE guest; CREATE SCHEMA den AUTHORIZATION guest; SET ROLE guest; {RATE.replace('rate', 'den.rate')}; RESET ROLE"
@@ -274,3 +279,36 @@ def a_rebuilds_outcome_tells_a_stranger_nothing_of_the_rows(db):
     guess = "BEGIN IF t LIKE '{}%' THEN RAISE SQLSTATE 'ZZZZZ'; END IF; RETURN t; END".format
     wrong, right = (other.error(f"CREATE OR REPLACE FUNCTION lower(t varchar) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ {guess(it)} $$") for it in "54")
     expect(wrong == right, "a right guess is told from a wrong one")
+
+
+@case("hole", coordinators=1)
+def an_index_lends_no_rights_of_an_invokers_owner(db):
+    """Otherwise the clerk reads the closed function's result from the error of its own unique index. A definer lends its own."""
+    admin, clerk = users(db, "clerk")
+    admin("CREATE FUNCTION sign_text(t text) RETURNS text IMMUTABLE RETURN md5('key' || t)", "REVOKE ALL ON FUNCTION sign_text FROM PUBLIC")
+    admin("CREATE FUNCTION seal(t text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN sign_text(t); END'")
+    admin("CREATE FUNCTION stamp(t text) RETURNS text IMMUTABLE SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN RETURN seal(t); END'")
+    admin("CREATE FUNCTION both_of(t text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN t := stamp(t); RETURN seal(t); END'")
+
+    def outcome(table, function):
+        return clerk.error(f"CREATE TABLE {table} (a text)", f"CREATE UNIQUE INDEX ON {table} ({function}(a))", f"INSERT INTO {table} VALUES ('x'), ('x')")
+
+    found = [outcome(f"by_{function}", function) for function in ("seal", "stamp", "both_of")]
+    admin("GRANT EXECUTE ON FUNCTION sign_text TO clerk")
+    found.append(outcome("granted", "seal"))
+    expect(found == ["42501", "23505", "42501", "23505"], found)
+
+
+@case("hole", coordinators=1, control=False)
+def a_definition_that_would_rebuild_an_index_needs_select_on_its_table(db):
+    """By a new body, an overload or a new default. With the right, the index follows the change."""
+    _, bank, other = users(db, "bank", "other")
+    function = "CREATE OR REPLACE FUNCTION norm(t text, pad text DEFAULT '{}') RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN {}(t) || pad; END'".format
+    other(function("", "lower"))
+    bank("CREATE TABLE cards AS SELECT 'a'::text AS number", "CREATE INDEX by_norm ON cards (norm(number))")
+    changes = function("", "upper"), function("!", "lower"), "CREATE FUNCTION lower(int) RETURNS int IMMUTABLE RETURN 1"
+    found = [other.error(it) for it in changes]
+    expect(found == ["42501"] * 3, found)
+    bank("GRANT SELECT ON cards TO other")
+    other(*changes)
+    expect(bank("SELECT ledgerline.check_index('by_norm'), number FROM cards WHERE norm(number) = 'a!'") == [(1, "a")], "the index is behind")

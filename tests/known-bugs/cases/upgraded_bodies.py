@@ -14,14 +14,17 @@ FOLDERS = Path(__file__).resolve().parents[2] / "formats"
 TOKYO = "SET datestyle = 'ISO, DMY'; SET timezone = 'Asia/Tokyo'"
 
 
-def before_finalize(db, *statements, fixture="format-6"):
-    """Puts the folders of 0.4.0 in the place of the cluster's own, and runs the statements there."""
-    db.kill(*db.pids)
+def unpack(db, fixture):
     subprocess.run(["tar", "-xf", FOLDERS / f"{fixture}.tar.xz", "-C", db.folder.parent], check=True)
-    db.folder = db.folder.parent / "cluster"
+    return db.folder.parent
+
+
+def open_old(db, fixture="definitions-7"):
+    """Puts an earlier release's data directories in the place of the cluster's own. See `formats/README.md`."""
+    db.kill(*db.pids)
+    db.folder = unpack(db, fixture) / "cluster"
     must(db.start())
     os.environ.update(word.split("=", 1) for word in shlex.split(must(db.command("local", "env"))) if "=" in word)
-    db.session()(*statements)
 
 
 def finalize(db):
@@ -32,67 +35,50 @@ def finalize(db):
 
 
 @case("promise", coordinators=1, control=False)
-def an_unrelated_definition_after_finalize_fails_no_caller(db):
-    """The definition stores the bindings of its role's old routines, which is no change to their callers."""
-    before_finalize(
-        db,
-        "CREATE TABLE t (id int PRIMARY KEY, n int)",
-        "INSERT INTO t VALUES (1, 0)",
-        "CREATE FUNCTION pay(k int) RETURNS int BEGIN ATOMIC UPDATE t SET n = n + 1 WHERE id = k RETURNING n; END",
-    )
-    finalize(db)
-    payer = db.session()
+def storing_an_old_bodys_bindings_fails_no_caller(db):
+    """The renewal stores them, or else a definition does, while the first caller's transaction is open."""
+    open_old(db)
+    payer = db.session(dbname="bodies")
     payer("BEGIN ISOLATION LEVEL READ COMMITTED", "SELECT pay(1)")
-    db.session()("CREATE TABLE unrelated (i int)")
+    db.session(dbname="bodies")("CREATE TABLE unrelated (i int)")
     payer("COMMIT")
 
 
 @case("promise", coordinators=1, control=False)
-def an_unused_column_can_be_retyped_before_finalize(db):
-    """The drop has the body written anew with an alias for each column, and an alias does not count as reading it."""
-    before_finalize(
-        db,
-        "CREATE TABLE t (id int PRIMARY KEY, a int, b int, c text)",
-        "CREATE FUNCTION g() RETURNS SETOF t LANGUAGE sql AS 'SELECT * FROM t'",
-        "CREATE FUNCTION f() RETURNS int RETURN (SELECT a FROM g())",
-    )
-    db.session()("ALTER TABLE t DROP b", "ALTER TABLE t ALTER c TYPE varchar(9)")
+def a_column_that_an_old_body_does_not_use_can_be_retyped(db):
+    open_old(db)
+    session = db.session(dbname="bodies")
+    session("ALTER TABLE wide DROP b", "ALTER TABLE wide ALTER c TYPE varchar(9)", "INSERT INTO wide VALUES (1, 7, 'c')")
+    expect(session("SELECT f()") == [(7,)], "the body reads another column")
 
 
 @case("promise", coordinators=1, control=False)
 def an_old_bodys_caller_needs_no_schema_that_its_owner_may_use(db):
     """As for a body that has bindings. A schema that its owner may not use is still closed to it."""
-    before_finalize(
-        db,
-        "CREATE ROLE teller; CREATE SCHEMA vault; CREATE FUNCTION vault.rate() RETURNS int RETURN 2",
-        "CREATE FUNCTION lent() RETURNS int RETURN vault.rate(); CREATE FUNCTION taken() RETURNS int RETURN vault.rate()",
-        "ALTER FUNCTION taken OWNER TO teller",
-    )
-    session = db.session()
-    found = session("SET ROLE teller", "SELECT lent()"), session.error("SELECT taken()")
-    expect(found == ([(2,)], "42501"), found)
+    open_old(db)
+    session = db.session(dbname="bodies")
+    for step in "SELECT", "RESET ROLE; CREATE TABLE unrelated (i int)":
+        found = session(step, "SET ROLE teller", "SELECT lent()"), session.error("SELECT taken()")
+        expect(found == ([(2,)], "42501"), found)
 
 
 @case("wrong", coordinators=1, control=False)
-def an_old_definition_keeps_its_choice_between_a_domain_and_another_type(db):
-    """journal/bugs/old-definition-changes-its-overload.md."""
-    before_finalize(
-        db,
-        "CREATE DOMAIN d AS int",
-        *(f"CREATE FUNCTION {name}({ty}) RETURNS text RETURN '{ty} '" for name, ty in [("f", "d"), ("f", "int8"), ("g", "d"), ("g", "float8")]),
-        "CREATE FUNCTION body() RETURNS text RETURN f(1) || f(1::int8) || g(1) || g(1::float8)",
-        "CREATE VIEW old AS SELECT f(1) || f(1::int8) || g(1) || g(1::float8)",
-    )
+def an_old_definition_keeps_its_choice_of_overloads(db):
+    """journal/bugs/old-definition-changes-its-overload.md. It also takes a stack of a domain's arrays for that domain."""
+    open_old(db)
     finalize(db)
-    session = db.session()
+    session = db.session(dbname="overloads")
     for step in "SELECT", "CREATE VIEW new AS SELECT g(1) || g(1::d)":
         found = session(step, "SELECT body(), * FROM old")
         expect(found == [("d int8 d float8 ",) * 2], found)
     expect(session("TABLE new") == [("float8 d ",)], "a new view does not choose as PostgreSQL does")
+    session("CREATE VIEW newly_stacked AS SELECT h(ARRAY(SELECT ARRAY[1]::pair)) || h(ARRAY[1])")
+    found = session("SELECT stacked_body(), * FROM stacked, newly_stacked")
+    expect(found == [("pair array ", "pair array ", "array array ")], found)
 
 
 def migrate_beside_bodies_from_tokyo(db, *, is_finalized):
-    before_finalize(db, "SELECT 1", fixture="bodies-6")
+    open_old(db, "bodies-6")
     if is_finalized:
         finalize(db)
     app = db.session()
@@ -121,7 +107,8 @@ def a_migration_keeps_a_body_that_its_own_settings_cannot_read_before_finalize(d
 
 
 def load_bodies_from_tokyo(db):
-    before_finalize(db, "ALTER TABLE accounts ADD source int", fixture="bodies-6")
+    open_old(db, "bodies-6")
+    db.session()("ALTER TABLE accounts ADD source int")
     finalize(db)
     db.session()("CREATE DATABASE loaded")
     dump = must(subprocess.run(["pg_dump"], capture_output=True, text=True))
@@ -145,16 +132,3 @@ def a_dump_leaves_a_time_in_an_old_bodys_row_literal_to_its_callers(db):
     load_bodies_from_tokyo(db)
     found = [it(TOKYO, "SELECT term_ends()::text")[0][0] for it in (db.session(), db.session(dbname="loaded"))]
     expect(found == ["2027-02-01"] * 2, f"{found[0]} has become {found[1]}")
-
-
-@case("wrong", coordinators=1, control=False)
-def an_old_definition_takes_a_stack_of_a_domains_arrays_for_that_domain(db):
-    call = "h(ARRAY(SELECT ARRAY[1]::pair)) || h(ARRAY[1])"
-    before_finalize(
-        db,
-        "CREATE DOMAIN pair AS int[]; CREATE FUNCTION h(pair) RETURNS text RETURN 'pair '; CREATE FUNCTION h(int[]) RETURNS text RETURN 'array '",
-        f"CREATE FUNCTION body() RETURNS text RETURN {call}; CREATE VIEW old AS SELECT {call}",
-    )
-    finalize(db)
-    found = db.session()(f"CREATE VIEW new AS SELECT {call}", "SELECT body(), * FROM old, new")
-    expect(found == [("pair array ", "pair array ", "array array ")], found)

@@ -1,139 +1,144 @@
-"""An index or a default that was stored below cluster version 7 goes on serving, before the upgrade is finalized and after."""
+"""Indexes, generated columns, defaults and checks that were stored below cluster version 7 are renewed by themselves."""
+
+import subprocess
 
 from rig import case, expect
-from upgraded_bodies import before_finalize, finalize
+from steps import must, until
+from upgraded_bodies import finalize, open_old, unpack
 
-SQL, PL = "IMMUTABLE LANGUAGE sql AS", "IMMUTABLE LANGUAGE plpgsql AS"
-HELPERS = (
-    "CREATE DOMAIN cash AS numeric(10, 2); CREATE DOMAIN cents AS int; CREATE SCHEMA aside; CREATE EXTENSION citext SCHEMA aside",
-    f"CREATE FUNCTION third(anyelement) RETURNS anyelement {PL} 'BEGIN RETURN $1 / 8; END'",
-    f"CREATE FUNCTION eighths() RETURNS SETOF cash {PL} 'BEGIN RETURN QUERY SELECT 0.125; END'",
-    f"CREATE FUNCTION first_of(VARIADIC cash[]) RETURNS numeric {SQL} 'SELECT $1[1]'",
-    f"CREATE FUNCTION round(cents) RETURNS int {SQL} 'SELECT 77'",
-    f"CREATE FUNCTION kind(cash) RETURNS int {SQL} 'SELECT 1'; CREATE FUNCTION kind(numeric) RETURNS int {SQL} 'SELECT 2'",
-    f"CREATE FUNCTION plus(int, int) RETURNS int {SQL} 'SELECT $1 + $2'; CREATE AGGREGATE total(int) (SFUNC = plus, STYPE = int, INITCOND = 0)",
-    f"CREATE FUNCTION fee() RETURNS int {SQL} 'SELECT 1'; CREATE FUNCTION aside.fee() RETURNS int {SQL} 'SELECT 2'",
-    f"CREATE FUNCTION aside.same(bool) RETURNS bool {SQL} 'SELECT $1'",
-    f"CREATE FUNCTION both_of(cash, cash) RETURNS cash STRICT {SQL} 'SELECT $1 + $2'; CREATE AGGREGATE takings(cash) (SFUNC = both_of, STYPE = cash)",
-    f"CREATE DOMAIN pair AS int[]; CREATE FUNCTION shape(pair) RETURNS int {SQL} 'SELECT 1'; CREATE FUNCTION shape(int[]) RETURNS int {SQL} 'SELECT 2'",
-    "CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t VALUES (1)",
-)
-# Each of these is true in 0.4.0, and false in PostgreSQL.
-MISTAKES = (
-    f"{PL} 'DECLARE r record; BEGIN SELECT 1::numeric(10, 2) AS a INTO r; r.a := 0.125; RETURN r.a = 0.125; END'",
-    f"{SQL} 'SELECT third(1::cash) = 0.125'",
-    f"{SQL} 'SELECT it = 0.125 FROM eighths() it'",
-    f"{SQL} 'SELECT first_of(0.125) = 0.125'",
-    f"{SQL} 'SELECT round(7) = 77'",
-    f"{SQL} 'SELECT kind(NULLIF(1::cash, 0)) = 1'",
-    f"{SQL} 'SELECT kind(unnest(ARRAY[1::cash])) = 2'",
-    f"{SQL} 'SELECT total(DISTINCT 1) = 2 FROM generate_series(1, 2)'",
-    f"{SQL} $$SELECT strpos('A'::aside.citext, 'a'::aside.citext) = 1$$",
-    f"{SQL} 'SELECT takings(0.125) = 0.125'",
-    f"{SQL} 'SELECT shape(ARRAY(SELECT ARRAY[1]::pair)) = 1'",
-    f"{SQL} 'SELECT fee() = 2'",
-)
+# The functions f0 to f11 of `formats/old-definitions.sql` were true in 0.4.0, and are false in PostgreSQL.
+MISTAKES = range(12)
 
 
-def index_each_mistake(session):
-    session(*HELPERS)
-    for at, body in enumerate(MISTAKES):
-        call = f"aside.same(f{at}(n))" if "fee" in body else f"f{at}(n)"
-        session(f"CREATE FUNCTION f{at}(int) RETURNS bool {body}", f"CREATE INDEX i{at} ON t ((n + 1)) WHERE {call}")
+def expect_rebuilt_indexes(db):
+    """Its first statement is a write, which waits. Each index had an entry for the row, and now has none."""
+    session = db.session(dbname="mistakes")
+    session("BEGIN ISOLATION LEVEL READ COMMITTED", "INSERT INTO t VALUES (2), (3)", "DELETE FROM t WHERE n = 1", "COMMIT")
+    for at in MISTAKES:
+        expect(session(f"SELECT ledgerline.check_index('i{at}')") == [(0,)], f"index i{at} has entries by the old rules")
 
 
-def expect_entries(session, count):
-    for at, body in enumerate(MISTAKES):
-        expect(session(f"SELECT ledgerline.check_index('i{at}')") == [(count,)], f"the index has other entries: {body}")
+def generated(db):
+    [(_, *values)] = db.session(dbname="mistakes")("SELECT * FROM generated WHERE n = 1")
+    return values
+
+
+def expect_regenerated_values(db):
+    until(lambda: not any(generated(db)), 30)
+    expect(not any(generated(db)), f"the columns have {generated(db)}")
 
 
 @case("wrong", coordinators=1, control=False)
-def an_index_keeps_the_results_of_the_release_that_built_it(db):
-    """Otherwise its entries could not be found. No query takes those results from it, and REINDEX brings it up to date."""
-    before_finalize(db, "CREATE DATABASE old")
-    index_each_mistake(db.session(dbname="old"))
+def indexes_are_rebuilt_before_finalizing_and_generated_values_after(db):
+    """From a finalized 0.4.1. Until the upgrade is finalized no stored value changes, so that it can be taken back."""
+    open_old(db)
+    expect_rebuilt_indexes(db)
+    expect(all(generated(db)), "a stored value has changed before finalizing")
+    expect(db.session(dbname="mistakes")("INSERT INTO generated VALUES (2) RETURNING g0 = f0(n)") == [(True,)], "a new row differs from the call")
     finalize(db)
-    session = db.session(dbname="old")
-    session("INSERT INTO t VALUES (2), (3)", "DELETE FROM t WHERE n = 1")
-    expect_entries(session, 2)
-    for at, body in enumerate(MISTAKES):
-        expect(session(f"SELECT n FROM t WHERE n + 1 = 3 AND f{at}(n)") == [], f"a query has the old result: {body}")
-    session("REINDEX TABLE t")
-    expect_entries(session, 0)
+    expect_regenerated_values(db)
+
+
+@case("wrong", coordinators=1, control=False)
+def data_directories_of_version_6_are_renewed_too(db):
+    open_old(db, "definitions-6")
+    finalize(db)
+    expect_rebuilt_indexes(db)
+    expect_regenerated_values(db)
+
+
+@case("wrong", control=False)
+def a_backup_of_version_6_is_renewed_once_it_is_restored(db):
+    must(db.command("restore", "--from", unpack(db, "definitions-6") / "backup"))
+    db.session(1, dbname="mistakes")("TABLE t")
+    expect_rebuilt_indexes(db)
+    expect_regenerated_values(db)
+
+
+@case("wrong", coordinators=1, control=False)
+def old_calls_heed_the_domains_of_polymorphic_arguments(db):
+    """In a default, a check, a generated column, a domain and a parameter. `times` rounds to the cent only if it is given the domain."""
+    open_old(db)
+    session = db.session(dbname="calls")
+    found = session("INSERT INTO fees DEFAULT VALUES RETURNING fee::text"), session.error("INSERT INTO fees VALUES (0, 1)")
+    expect(found == ([("0.13",)], None), f"the default and the check gave {found}")
+    found = session("INSERT INTO bills VALUES (100, 0.33333) RETURNING fee::text"), session.error("INSERT INTO bills VALUES (100, -1)")
+    expect(found == ([("33.33",)], "23514"), f"the generated column gave {found}")
+    renewed = ([("0.13",)], None, [("0.13",)])
+
+    def look():
+        return session("INSERT INTO shares DEFAULT VALUES RETURNING part::text"), session.error("SELECT 1::share"), session("SELECT tip()::text")
+
+    until(lambda: look() == renewed, 30)
+    expect(look() == renewed, f"the domain's default, its check and the parameter gave {look()}")
+
+
+@case("wrong", coordinators=1, control=False)
+def queries_and_upserts_use_renewed_indexes(db):
+    open_old(db)
+    session = db.session(dbname="calls")
+    expect(session("SELECT id FROM people WHERE norm(alias) = norm('JOSÉ')") == [(1,)], "the old index misses the row")
+    found = session("INSERT INTO users VALUES ('a') ON CONFLICT (nvl(address, '')) DO NOTHING", "SELECT count(*) FROM users")
+    expect(found == [(1,)], "the upsert has missed its row")
+    session("INSERT INTO parts VALUES (9, 1)")
+    for query, index in [("users WHERE nvl(address, spare) = 'a'", "by_address"), ("parts WHERE times(amount, 0.125) = 0.13", "parts_0_expr_idx")]:
+        plan = session(f"EXPLAIN SELECT FROM {query}")
+        expect(index in str(plan), f"the index is not read: {plan}")
+    expect(session("SELECT id FROM parts WHERE times(amount, 0.125) = 0.13 ORDER BY id") == [(1,), (9,)], "the partitions' index misses a row")
+
+
+@case("wrong", coordinators=1, control=False)
+def an_old_index_misses_no_row_after_a_grant_from_another_database(db):
+    """The grant changes which `rate()` its function finds. The unique index must not admit the duplicate either."""
+    open_old(db)
+    db.session(dbname="postgres")("GRANT staff TO app")
+    session = db.session(dbname="granted")
+    found = session("SELECT id FROM bills WHERE bucket(amount) = 30"), session.error("INSERT INTO bills VALUES (2, 10)")
+    expect(found == ([(1,)], "23505"), f"the lookup and the insert of a duplicate gave {found}")
 
 
 @case("promise", coordinators=1, control=False)
-def an_upsert_finds_an_old_index_on_a_polymorphic_function_of_a_domain(db):
-    """The stored call lacks its argument's domain, until REINDEX binds it again."""
-    upsert = "INSERT INTO users VALUES ('a') ON CONFLICT (nvl(address, '')) DO NOTHING"
-    before_finalize(
-        db,
-        "CREATE DOMAIN email AS varchar(40); CREATE TABLE users (address email, spare email)",
-        f"CREATE FUNCTION nvl(anyelement, anyelement) RETURNS anyelement {SQL} 'SELECT coalesce($1, $2)'",
-        "CREATE UNIQUE INDEX ON users (nvl(address, '')); CREATE INDEX by_address ON users (nvl(address, spare))",
-        upsert,
-    )
+def a_duplicate_stops_only_its_own_tables_renewal_and_is_named(db):
+    open_old(db)
     finalize(db)
-    plan = db.session()(upsert, "REINDEX TABLE users", upsert, "EXPLAIN SELECT FROM users WHERE nvl(address, spare) = 'a'")
-    expect("by_address" in str(plan), f"the index is not read: {plan}")
+    session = db.session(dbname="duplicates")
+    found = [session.error(f"INSERT INTO {table} VALUES ({n})") for table, n in [("indexed", 40), ("sound", 40), ("sound", 8)]]
+    expect(found == ["55000", None, "23505"], found)
+    expect(session("SELECT n FROM indexed WHERE eighth(n) = 1 ORDER BY n") == [(8,), (9,)], "a query has read the old index")
+    session("DROP INDEX by_eighth", "DELETE FROM indexed WHERE n = 9", "CREATE UNIQUE INDEX ON indexed (eighth(n))", "INSERT INTO indexed VALUES (40)")
+
+    def is_named():
+        errors = [it for it in db.log("coordinator-1").splitlines() if "23505" in it]
+        return all(any(name in it for it in errors) for name in ("by_eighth", "generated_part_key"))
+
+    until(is_named, 30)
+    expect(is_named(), db.log("coordinator-1")[-600:])
+    expect(session("INSERT INTO generated VALUES (40)", "SELECT count(*) FROM generated") == [(3,)], "the table has lost a row")
 
 
-@case("wrong", coordinators=1, control=False)
-def an_old_generated_column_on_a_polymorphic_function_heeds_its_domain(db):
-    """The stored call lacks its argument's domain, so a write binds it again."""
-    before_finalize(
-        db,
-        "CREATE DOMAIN due AS numeric(10, 2) CHECK (VALUE >= 0)",
-        f"CREATE FUNCTION times(anyelement, numeric) RETURNS anyelement {PL} 'BEGIN RETURN $1 * $2; END'",
-        "CREATE TABLE bills (amount due, rate numeric, fee numeric GENERATED ALWAYS AS (times(amount, rate)) STORED)",
-    )
+@case("lost", coordinators=1, control=False)
+def generated_values_outlast_a_change_to_their_function(db):
+    """As in PostgreSQL. An old column whose function the old rules got right is left alone, and so is any new column."""
+    open_old(db)
     finalize(db)
-    found = db.session()("INSERT INTO bills VALUES (100, 0.33333) RETURNING fee::text"), db.session().error("INSERT INTO bills VALUES (100, -1)")
-    expect(found == ([("33.33",)], "23514"), found)
+    fee = "CREATE OR REPLACE FUNCTION new_fee(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'DECLARE r record; BEGIN RETURN n * {}; END'".format
+    table = "CREATE TABLE new_bills (n int, fee int GENERATED ALWAYS AS (new_fee(n)) STORED); INSERT INTO new_bills VALUES (1)"
+    db.session(dbname="replaced")(f"{fee(2)}; {table}; {fee(3)}")
+    must(db.restart("coordinator-1"))
+    # One thread finishes tables in the order in which it has loaded them.
+    db.session(dbname="replaced")("TABLE bills")
+    expect_regenerated_values(db)
+    found = db.session(dbname="replaced")("SELECT bills.fee, new_bills.fee FROM bills, new_bills")
+    expect(found == [(2, 2)], found)
 
 
-@case("wrong", coordinators=1, control=False)
-def an_old_default_follows_a_function_that_is_replaced_after_finalizing(db):
-    """Below version 7, `fee()` and `fee(2)` are stored alike. journal/bugs/jx-old-call-does-not-say-what-it-left-out.md."""
-    fee = "CREATE OR REPLACE FUNCTION fee(percent int DEFAULT {}) RETURNS int LANGUAGE sql AS 'SELECT percent'".format
-    before_finalize(db, fee(2), "CREATE TABLE bills (id int, fee int DEFAULT fee())")
-    finalize(db)
-    session, warnings = db.session(), []
+@case("promise", coordinators=1, control=False)
+def an_old_default_that_left_an_argument_out_shows_the_value_that_it_keeps(db):
+    """Below version 7, `fee()` and `fee(2)` were stored alike. journal/bugs/jx-old-call-does-not-say-what-it-left-out.md."""
+    open_old(db)
+    session, warnings = db.session(dbname="calls"), []
     session.connection.add_notice_handler(lambda it: warnings.append(it.message_primary))
-    found = session(fee(5), "INSERT INTO bills (id) VALUES (1) RETURNING fee")
-    expect(found == [(5,)], f"{found}, after {warnings}")
-
-
-@case("wrong", coordinators=1, control=False)
-def a_generated_column_keeps_the_old_releases_results_until_finalizing(db):
-    """Otherwise two coordinators would give one row different values, and it would pass a unique index twice."""
-    before_finalize(db, "CREATE DATABASE old")
-    session = db.session(dbname="old")
-    session(*HELPERS)
-    for at, body in enumerate(MISTAKES[:-1]):
-        session(f"CREATE FUNCTION f{at}(int) RETURNS bool {body}", f"ALTER TABLE t ADD g{at} bool GENERATED ALWAYS AS (f{at}(n)) STORED")
-    session("ALTER TABLE t ADD called bool GENERATED ALWAYS AS (third((n / n)::cash) = 0.125) STORED")
-    [(_, *old)] = session("INSERT INTO t VALUES (2) RETURNING *")
-    finalize(db)
-    [(_, *new)] = db.session(dbname="old")("UPDATE t SET n = n WHERE n = 2 RETURNING *")
-    expect(all(old) and not any(new), (old, new))
-
-
-@case("wrong", coordinators=1, control=False)
-def no_query_reads_an_old_index_whose_function_has_a_variable_like_a_column(db):
-    before_finalize(
-        db,
-        """CREATE TABLE users (id int PRIMARY KEY, email text COLLATE "C", alias text); INSERT INTO users VALUES (1, 'a', 'JOSÉ')""",
-        f"CREATE FUNCTION norm(x text) RETURNS text {PL} 'DECLARE e users.email%TYPE := x; BEGIN RETURN lower(e); END'",
-        "CREATE INDEX ON users (norm(alias))",
-    )
-    finalize(db)
-    expect(db.session()("SELECT id FROM users WHERE norm(alias) = norm('JOSÉ')") == [(1,)], "the index misses the row")
-
-
-@case("wrong", coordinators=1, control=False)
-def a_generated_column_equals_a_call_of_its_function_before_finalizing(db):
-    before_finalize(db, "CREATE DATABASE old")
-    session = db.session(dbname="old")
-    session(*HELPERS, f"CREATE FUNCTION f(int) RETURNS bool {MISTAKES[0]}", "ALTER TABLE t ADD g bool GENERATED ALWAYS AS (f(n)) STORED")
-    expect(session("INSERT INTO t VALUES (2) RETURNING g = f(n)") == [(True,)], "the column differs from the call")
+    session("CREATE OR REPLACE FUNCTION fee(percent int DEFAULT 5) RETURNS int LANGUAGE sql AS 'SELECT percent'")
+    found = session("INSERT INTO charges (id) VALUES (1) RETURNING fee")
+    dump = must(subprocess.run(["pg_dump", "--schema-only", "--table=charges", "calls"], capture_output=True, text=True))
+    expect(found == [(2,)] and "fee(2)" in dump and "keeps that value" in str(warnings), (found, warnings, dump))

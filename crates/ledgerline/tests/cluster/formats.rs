@@ -137,8 +137,22 @@ async fn folders_of_format_6_that_were_killed_under_load_open_whole() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn folders_of_format_7_that_were_killed_under_load_open_whole() {
+    assert_opens_whole(7).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_following_backup_of_format_6_is_restored_whole() {
-    let (fixture, cluster) = (unpack(6), TestCluster::start().await);
+    assert_restores_whole(6).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_following_backup_of_format_7_is_restored_whole() {
+    assert_restores_whole(7).await;
+}
+
+async fn assert_restores_whole(format: u32) {
+    let (fixture, cluster) = (unpack(format), TestCluster::start().await);
     let (backup, mut restore) = (fixture.path().join("backup"), Command::new(BINARY));
     restore.args(["restore", "--from"]).arg(&backup);
     output(restore.arg("--dir").arg(cluster.dir()));

@@ -11,7 +11,7 @@
 //! REPIN=1 cargo test -p node --test stories format::this_build
 //! ```
 //!
-//! A new kind of command or key passes them. It needs only a new mark in `disk/src/folder.rs`, to keep earlier versions away.
+//! A new kind of command or key passes them. It needs only a new cluster version, to keep earlier versions away.
 
 use std::fmt::Write;
 use std::fs;
@@ -24,14 +24,15 @@ use storage::{Batch, Disk, Durability, Entry, LogChange, Space};
 
 use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, everyone};
 
-const PINNED: [&str; 5] = [
+const PINNED: [&str; 6] = [
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format-2.txt"),
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format-4.txt"),
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format-5.txt"),
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format-6.txt"),
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format-7.txt"),
     LATEST,
 ];
-const LATEST: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format-7.txt");
+const LATEST: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format-8.txt");
 /// The other data nodes refill from the last of these.
 const PINNED_NODES: [&str; 4] = [ORACLES[0], ORACLES[1], ORACLES[2], DATA[0]];
 

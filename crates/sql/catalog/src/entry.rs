@@ -61,13 +61,13 @@ impl Table {
         let mut terms = Terms::new();
         if (index.predicate.as_ref()).map_or(Ok(true), |it| {
             catalog
-                .compute(it, values, Computed::Index(index))
+                .compute(it, values, Computed::entry_of(self, index))
                 .map(|it| it == true.into())
         })? {
             for (place, key) in index.keys.iter().enumerate() {
                 terms.extend(key.term_class().terms(
                     place,
-                    &catalog.compute(&key.value, values, Computed::Index(index))?,
+                    &catalog.compute(&key.value, values, Computed::entry_of(self, index))?,
                 ));
             }
         }
@@ -104,13 +104,13 @@ impl Table {
     ) -> Result<Option<Entry>, SqlError> {
         assert!(!index.is_inverted(), "a row has many entries there");
         if let Some(predicate) = &index.predicate
-            && catalog.compute(predicate, values, Computed::Index(index))? != true.into()
+            && catalog.compute(predicate, values, Computed::entry_of(self, index))? != true.into()
         {
             return Ok(None);
         }
         let mut fields = Vec::with_capacity(index.keys.len() + self.key.len());
         for key in &index.keys {
-            fields.push(catalog.compute(&key.value, values, Computed::Index(index))?);
+            fields.push(catalog.compute(&key.value, values, Computed::entry_of(self, index))?);
         }
         let is_unique = match index.uniqueness {
             Uniqueness::NotUnique => false,

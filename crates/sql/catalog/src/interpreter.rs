@@ -13,9 +13,23 @@ type Evaluate = dyn Fn(&Rc<Catalog>, &Expr, &[Value], Computed<'_>) -> Result<Va
 
 /// What an expression is worked out for.
 #[derive(Clone, Copy)]
-pub enum Computed<'a> {
-    Index(&'a Index),
-    GeneratedColumn,
+pub struct Computed<'a> {
+    /// The owner of the table. It stands for the invoker, since the result may not depend on who writes the row.
+    pub owner: Oid,
+    /// `None` for a generated column.
+    pub index: Option<&'a Index>,
+}
+
+impl<'a> Computed<'a> {
+    pub fn column_of(table: &Table) -> Self {
+        let (owner, index) = (table.owner, None);
+        Self { owner, index }
+    }
+
+    pub fn entry_of(table: &Table, index: &'a Index) -> Self {
+        let (owner, index) = (table.owner, Some(index));
+        Self { owner, index }
+    }
 }
 
 /// Gives what an expression that calls routines makes of a row. That must follow from the catalog
@@ -44,9 +58,9 @@ impl Catalog {
         row: &[Value],
         computed: Computed<'_>,
     ) -> Result<Value, SqlError> {
-        match computed {
+        match computed.index {
             _ if !calls_a_routine(expr) => expr.evaluate(row, &[]),
-            Computed::Index(index) if index.awaits_renewal() => Err(index.not_renewed()),
+            Some(index) if index.awaits_renewal() => Err(index.not_renewed()),
             _ => self.interpreter.0(self, expr, row, computed),
         }
     }
@@ -148,6 +162,24 @@ impl Table {
     /// Its indexes whose keys or predicates call routines.
     pub fn indexes_on_routines(&self) -> impl Iterator<Item = &Index> {
         (self.indexes.iter()).filter(|it| it.expressions().any(calls_a_routine))
+    }
+
+    /// Whether it calls a routine anywhere, and is not known to [be renewed](Self::is_renewed).
+    pub fn may_be_old(&self) -> bool {
+        let defaults = self.columns.iter().filter_map(|it| match &it.source {
+            Source::Default(value) => Some(value),
+            _ => None,
+        });
+        let checks = self.constraints.iter().filter_map(|it| match &it.rule {
+            crate::Rule::Check(condition) => Some(condition),
+            _ => None,
+        });
+        let conditions = self.triggers.iter().flat_map(|it| &it.condition);
+        let mut all = defaults
+            .chain(checks)
+            .chain(conditions)
+            .chain(self.computed());
+        !self.is_renewed && all.any(calls_a_routine)
     }
 
     /// Whether any of its indexes or generated columns calls a routine.

@@ -202,6 +202,11 @@ impl Routine {
         }
     }
 
+    /// Whether it has a standard body that was stored below cluster version 7, with no bindings.
+    pub fn is_unbound(&self) -> bool {
+        self.standard_text().is_some() && self.bindings().is_none()
+    }
+
     pub fn bindings(&self) -> Option<&Rc<Bindings>> {
         match &self.body {
             Body::Standard { bindings, .. } => bindings.as_ref(),

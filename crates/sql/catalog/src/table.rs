@@ -52,6 +52,10 @@ pub struct Table {
     /// The storage that its last TRUNCATE gave it. By this a change feed tells one from a rewrite.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub emptied_into: Option<TableId>,
+    /// Whether its calls of routines, and the values that they have generated, are known not to be from below
+    /// cluster version 7. It is set from version 8, and only if it has such calls.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_renewed: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub partitioning: Option<crate::Partitioning>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -138,6 +142,7 @@ impl Table {
             persistence: Persistence::Permanent,
             replica_identity: crate::ReplicaIdentity::Default,
             emptied_into: None,
+            is_renewed: false,
             partitioning: None,
             partition: None,
             options: Vec::new(),

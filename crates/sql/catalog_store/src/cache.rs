@@ -55,7 +55,11 @@ pub struct Catalogs {
     plans: Rc<SharedCell<Vec<Weak<SharedCell<Plans>>>>>,
     is_shedding: Rc<Cell<bool>>,
     outdated: Rc<Outdated>,
+    on_load: Rc<std::cell::OnceCell<Box<OnLoad>>>,
 }
+
+/// Is given a catalog that has just been loaded, and the objects in which it differs from the last.
+type OnLoad = dyn Fn(&Rc<Catalog>, &[Oid]);
 
 #[derive(Default)]
 struct Cached {
@@ -104,6 +108,7 @@ impl Catalogs {
             plans: Rc::default(),
             is_shedding: Rc::default(),
             outdated: Outdated::new(host, limits.memory).into(),
+            on_load: Rc::default(),
         };
         // Its data directories may have been opened straight from version 6.
         if placement.map().cluster_version() < base::ClusterVersion::V8 {
@@ -121,6 +126,14 @@ impl Catalogs {
 
     async fn adopt_older_slots(self) {
         changefeed::adopt_older_slots(&self.host, &self.coordinator, &self).await;
+    }
+
+    /// Has `watcher` shown each object as this thread first loads it, and again whenever it has changed.
+    pub fn on_load(&self, watcher: impl Fn(&Rc<Catalog>, &[Oid]) + 'static) {
+        assert!(
+            self.on_load.set(Box::new(watcher)).is_ok(),
+            "there is one watcher"
+        );
     }
 
     /// Has `plans`, which are about to get their first, forgotten along with their catalogs.
@@ -220,6 +233,9 @@ impl Catalogs {
         let load = || async {
             let (base, loaded, changed) = self.load(database, txn).await?;
             let catalog = loaded.catalog.clone();
+            self.on_load
+                .get()
+                .inspect(|watcher| watcher(&catalog, &changed));
             let exists = |oid: Oid| {
                 [database, CLUSTER].contains(&oid) || catalog.cluster().database(oid).is_some()
             };

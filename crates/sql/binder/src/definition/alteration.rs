@@ -114,6 +114,7 @@ impl Editor<'_> {
     pub fn finish(mut self, is_meant_to_revoke: bool) -> Alteration {
         let work = self.settle_rows();
         self.record_personal_schemas();
+        self.mark_tables_with_nothing_old();
         let before = self.before();
         let is_changed = |oid: &Oid| before.object(*oid) != self.catalog().object(*oid);
         let mut changed: BTreeSet<Oid> = self.touched.iter().copied().filter(is_changed).collect();
@@ -535,6 +536,7 @@ fn essence(table: &Table) -> Table {
         oldest_writer: Version::default(),
         oldest_reader: Version::default(),
         extended: None,
+        is_renewed: false,
         persistence: Persistence::Permanent,
         replica_identity: catalog::ReplicaIdentity::Default,
         options: Vec::new(),

@@ -151,6 +151,42 @@ impl<'a> Editor<'a> {
     }
 }
 
+/// A routine that is run on a table's rows can tell of them by whether it fails. So whoever has an index on
+/// routines built, as by a change to anything that those could find, must be allowed to read its table.
+pub(super) fn require_to_rebuild(
+    alteration: &super::Alteration,
+    names: &catalog::Namespace,
+) -> Bound<()> {
+    for work in &alteration.work {
+        if let super::Work::Build { index } | super::Work::Rebuild { index } = work
+            && let Some(Relation::Index(table, index)) = alteration.catalog.relation(*index)
+            && index.expressions().any(catalog::calls_a_routine)
+            && !may_read(names, table)
+        {
+            let detail = format!(
+                "This would build index \"{}\" again, and so run its function on every row.",
+                index.name
+            );
+            return Err(catalog::denied_for("table", &table.name)
+                .with_detail(detail)
+                .with_hint("That takes SELECT on the table. Have its owner or a superuser make the change."));
+        }
+    }
+    Ok(())
+}
+
+/// Whether the current role owns `table` or may read all of it, if only through the root of its partitions.
+pub(super) fn may_read(names: &catalog::Namespace, table: &catalog::Table) -> bool {
+    let rights = names.catalog.rights(names.actor.current);
+    let mut ways = [table.oid, table.root()]
+        .into_iter()
+        .filter_map(|it| names.catalog.object(it));
+    ways.any(|it| {
+        it.owner().is_some_and(|owner| rights.acts_as(owner))
+            || rights.has(Privileges::SELECT, &it, catalog::Extent::Whole)
+    })
+}
+
 /// The user type, if any, of each column of a table or a view.
 fn column_types(catalog: &Catalog, object: &Object) -> Vec<Option<Oid>> {
     let named = |ty, modifier| Some(catalog.user_type(catalog.type_owner(ty, modifier)?)?.oid);

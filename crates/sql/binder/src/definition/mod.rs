@@ -31,6 +31,7 @@ mod ownership;
 mod partition;
 mod placement;
 mod publication;
+pub mod renewal;
 mod retype;
 mod role;
 mod routine;
@@ -85,6 +86,8 @@ pub enum Step<'a> {
     Advance(Oid, IndexState),
     /// Removes such an index, unless it is complete.
     Abandon(Oid),
+    /// Brings an old definition up to date.
+    Renew(renewal::Renewal),
 }
 
 impl Step<'_> {
@@ -109,6 +112,7 @@ pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alterat
             editor.abandon_index(index);
             Ok(())
         }
+        Step::Renew(renewal) => editor.renew(renewal),
     };
     outcome.map_err(|error| name_types(&editor.names, error))?;
     editor.settle_partitions()?;
@@ -119,6 +123,7 @@ pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alterat
     editor.hold_indexes_depended_on()?;
     editor.apply_default_acls();
     let mut alteration = editor.finish(revokes);
+    authority::require_to_rebuild(&alteration, circumstances.names)?;
     alteration.only_removes = matches!(step, Step::Run(command) if only_removes(command));
     Ok(alteration)
 }

@@ -83,7 +83,7 @@ impl Editor<'_> {
         self.change_table(table, |editor, table| {
             let indexes = table.indexes.iter_mut();
             for index in indexes.filter(|it| kind == Kind::Table || it.oid == oid) {
-                editor.renew_calls(&editor.table(table.oid), index);
+                crate::routine::renew_index(index, &editor.table(table.oid), &editor.names.catalog);
                 (index.id, index.state) = (editor.new_storage(), IndexState::Ready);
             }
         });

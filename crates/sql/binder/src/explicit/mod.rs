@@ -79,6 +79,20 @@ fn spell(names: &Namespace, object: &Object, times: Times) -> Option<Object> {
                 Some(_) => Routine::clone(routine),
                 None => with_bindings(routine, names).ok()?.routine,
             };
+            // The casts that keep a time open inside a row's literal must name the row's type.
+            let read = Owner::Routine(&routine)
+                .bind(routine.standard_text()?, names)?
+                .1
+                .literals;
+            if let Body::Standard {
+                bindings: Some(bindings),
+                ..
+            } = &mut routine.body
+            {
+                let rows = read.into_iter().filter(|it| it.1.scalar().is_row());
+                let rows = rows.map(|it| revision::placeholder(names, (it.1, None)));
+                Rc::make_mut(bindings).types.extend(rows);
+            }
             let (new, types) =
                 Owner::Routine(&routine).explicit(routine.standard_text()?, names, times)?;
             if let Body::Standard { text, bindings, .. } = &mut routine.body {

@@ -10,16 +10,18 @@
 
 use std::ops::Range;
 
-use catalog::Namespace;
+use catalog::{Namespace, ViewType};
 use parser::Reviser;
 use parser::ast::{Expression, Literal, TypeName};
-use types::time::{DateOrder, Style, Zone, needs_clock};
+use types::time::{DateOrder, Style, Timestamp, Zone, needs_clock};
 use types::{Type, wire};
 
-use super::revision::name_to_keep;
+use super::revision::{name_to_keep, named, placeholder};
 use super::{Choices, Owner};
 use crate::any_style::in_any_style;
 use crate::definition::quote_literal;
+use crate::inputs::{Inference, Inputs};
+use crate::scope::Scope;
 
 /// The places where one quoted text is read as one type.
 struct OpenTime {
@@ -30,6 +32,8 @@ struct OpenTime {
     mark: String,
     /// Its only value, if it must repeat a constant, as `ON CONFLICT` does the condition of an index.
     constant: Option<String>,
+    /// The name by which the body's bindings know its type, if that is a row's.
+    row_type: Option<ViewType>,
 }
 
 /// `text` with those casts, if it needs any. `choices` are its own.
@@ -86,7 +90,7 @@ fn style_that_runs(owner: Owner<'_>, text: &str, names: &Namespace) -> Option<St
 }
 
 fn open_times(owner: Owner<'_>, text: &str, choices: &Choices, names: &Namespace) -> Vec<OpenTime> {
-    let open = Vec::from_iter((choices.literals.iter()).filter(|(it, ty)| is_open(it, *ty)));
+    let open = Vec::from_iter((choices.literals.iter()).filter(|(it, ty)| is_open(it, *ty, names)));
     let mut found: Vec<OpenTime> = Vec::new();
     if open.is_empty() {
         return found;
@@ -104,7 +108,7 @@ fn open_times(owner: Owner<'_>, text: &str, choices: &Choices, names: &Namespace
             .map_or(Vec::new(), |it| it.1.literals);
         let mut types = readings.iter().filter(|it| it.0 == mark).map(|it| it.1);
         let Some(ty) =
-            (types.next()).filter(|ty| types.all(|it| it == *ty) && is_open(quoted, *ty))
+            (types.next()).filter(|ty| types.all(|it| it == *ty) && is_open(quoted, *ty, names))
         else {
             continue;
         };
@@ -116,6 +120,7 @@ fn open_times(owner: Owner<'_>, text: &str, choices: &Choices, names: &Namespace
                 places: vec![place.clone()],
                 mark,
                 constant: None,
+                row_type: ty.scalar().is_row().then(|| placeholder(names, (ty, None))),
             }),
         }
     }
@@ -123,7 +128,10 @@ fn open_times(owner: Owner<'_>, text: &str, choices: &Choices, names: &Namespace
 }
 
 /// Whether what `quoted` means as a `ty` depends on the clock, the zone or the order of day and month.
-fn is_open(quoted: &str, ty: Type) -> bool {
+fn is_open(quoted: &str, ty: Type, names: &Namespace) -> bool {
+    if ty.scalar().is_row() {
+        return is_open_row(quoted, ty, names);
+    }
     let read = |zone, dates| {
         let style = Style {
             zone: Zone::named(zone).ok()?,
@@ -138,6 +146,26 @@ fn is_open(quoted: &str, ty: Type) -> bool {
     );
     needs_clock(ty, quoted)
         || (may_vary && read("UTC", DateOrder::MonthFirst) != read("UTC+3", DateOrder::DayFirst))
+}
+
+/// The same of a row's literal, whose fields only the catalog knows.
+fn is_open_row(quoted: &str, ty: Type, names: &Namespace) -> bool {
+    let read = |zone, dates, now| {
+        let names = Namespace {
+            zone: Zone::named(zone).ok()?,
+            dates,
+            now: Some(Timestamp(now)),
+            ..names.clone()
+        };
+        let mut inputs = Inputs::new(&[], Inference::FirstUse);
+        let mut scope = Scope::new(&names, &mut inputs);
+        let literal = scope
+            .bind(&Expression::Literal(Literal::String(quoted.into())))
+            .ok()?;
+        scope.convert(literal, ty).ok()
+    };
+    let a_year_later = 366 * 86_400_000_000;
+    read("UTC", DateOrder::MonthFirst, 0) != read("UTC+3", DateOrder::DayFirst, a_year_later)
 }
 
 struct Casts(Vec<OpenTime>);
@@ -166,9 +194,12 @@ impl Reviser for Casts {
         }
         let (value, ty) = (literal(&time.quoted), time.ty);
         let text = Expression::Cast(value.into(), TypeName::built_in(Type::Text)?.into());
-        let to = TypeName {
-            is_array: ty != ty.scalar(),
-            ..TypeName::built_in(ty.scalar())?
+        let to = match &time.row_type {
+            Some(it) => *named(it),
+            None => TypeName {
+                is_array: ty != ty.scalar(),
+                ..TypeName::built_in(ty.scalar())?
+            },
         };
         Some(Expression::Cast(text.into(), to.into()))
     }

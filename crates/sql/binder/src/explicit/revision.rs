@@ -51,20 +51,13 @@ impl<'a> Revision<'a> {
         self.types.into_inner()
     }
 
-    fn cast(&self, value: Expression, (ty, domain): FullType) -> Expression {
-        let mut types = self.types.borrow_mut();
-        let name = format!("type {}", self.names.catalog.type_oid(ty, domain));
-        if types.iter().all(|it| it.name != name) {
-            let (schema, name) = (None, name.clone());
-            types.push(ViewType {
-                schema,
-                name,
-                ty,
-                domain,
-            });
+    fn cast(&self, value: Expression, to: FullType) -> Expression {
+        let (mut types, to) = (self.types.borrow_mut(), placeholder(self.names, to));
+        let cast = Expression::Cast(value.into(), named(&to));
+        if !types.contains(&to) {
+            types.push(to);
         }
-        let schema = None;
-        Expression::Cast(value.into(), type_name(&QualifiedName { schema, name }))
+        cast
     }
 
     fn column(&self, column: &ColumnName) -> Option<Expression> {
@@ -343,6 +336,22 @@ impl Reviser for Revision<'_> {
 pub(super) fn name_to_keep(output: &Expression) -> Option<String> {
     let name = default_name(output, &|_| Some("?column?"));
     (name != "?column?").then(|| name.to_owned())
+}
+
+/// A spelling of a type that no text has, and that printing replaces by its present name.
+pub(super) fn placeholder(names: &Namespace, (ty, domain): FullType) -> ViewType {
+    let name = format!("type {}", names.catalog.type_oid(ty, domain));
+    ViewType {
+        schema: None,
+        name,
+        ty,
+        domain,
+    }
+}
+
+pub(super) fn named(ViewType { schema, name, .. }: &ViewType) -> Box<TypeName> {
+    let (schema, name) = (schema.clone(), name.clone());
+    type_name(&QualifiedName { schema, name })
 }
 
 fn built_in(name: &str) -> QualifiedName {

@@ -19,10 +19,11 @@ mod walk;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use catalog::{Catalog, Column, Extent, Index, Object, Oid, Privileges, Routine, Table};
-use types::{SqlError, SqlState};
+use catalog::{Body, Catalog, Column, Extent, Index, Object, Oid, Privileges, Routine, Table};
+use types::{Expr, SqlError, SqlState};
 
 use crate::Bound;
+use session::has_any;
 pub use session::unsuited_indexes;
 use walk::{Start, Visit, Walk};
 
@@ -59,9 +60,17 @@ impl<'a> Reaches<'a> {
     }
 
     pub fn of(&mut self, table: &Table, index: &Index) -> Rc<Reach> {
+        self.of_expressions(table, index.expressions())
+    }
+
+    pub(crate) fn of_expressions<'e>(
+        &mut self,
+        table: &Table,
+        expressions: impl IntoIterator<Item = &'e Expr>,
+    ) -> Rc<Reach> {
         let (catalog, mut named) = (self.catalog, BTreeSet::new());
         let mut starts = Vec::new();
-        for expr in index.expressions() {
+        for expr in expressions {
             named.extend(catalog.mentions(expr));
             let routines = catalog.routines_in(expr);
             starts.extend(routines.iter().map(|it| (it.oid, catalog.path_for(it))));
@@ -99,10 +108,10 @@ impl Reach {
         self.objects.contains_key(&oid) || schemas.any(|it| it == Some(oid))
     }
 
-    /// Whether the owner of one of its routines may not use one of its schemas.
-    pub(crate) fn lacks_usage(&self, catalog: &Catalog) -> bool {
+    /// Whether the owner of `table`, or of one of its routines, may not use one of its schemas.
+    pub(crate) fn lacks_usage(&self, table: &Table, catalog: &Catalog) -> bool {
         let routines = self.objects.keys().filter_map(|it| catalog.routine(*it));
-        let owners = BTreeSet::from_iter(routines.map(|it| it.owner));
+        let owners = BTreeSet::from_iter(routines.map(|it| it.owner).chain([table.owner]));
         let mut schemas =
             (self.objects.values()).filter_map(|it| catalog.object(it.object.schema()?));
         schemas.any(|schema| {
@@ -137,6 +146,24 @@ impl Reach {
         matches!(new, Object::Table(_) | Object::View(_))
             && !self.has_handlers
             && (self.objects.values()).all(|it| it.object.name() != new.name())
+    }
+
+    /// Whether its routines use anything for which the rules below cluster version 7 gave another result.
+    pub(crate) fn differs_by_old_rules(&self) -> bool {
+        self.objects.values().any(|it| match &it.object {
+            Object::Routine(routine) => match &routine.body {
+                _ if walk::extensions_with(&routine.name).next().is_some() => true,
+                Body::PlPgSql(text) => {
+                    has_any(text, &["record", "cursor", "query", "interval", "collate"])
+                }
+                Body::Sql(text) | Body::Standard { text, .. } => has_any(text, &["collate"]),
+                Body::Aggregate(_) => true,
+            },
+            Object::UserType(it) => !it.form.is_enum(),
+            Object::Extension(it) => it.name == "citext",
+            // A variable may take a collation, a domain or an interval's fields from a relation's column.
+            _ => true,
+        })
     }
 
     fn is_as_recorded_in(&self, index: &Index) -> bool {

@@ -223,6 +223,6 @@ fn makes_a_time(word: &str) -> bool {
             .any(|it| is_timed(it.returns) && !it.parameters.iter().any(|it| is_timed(it.pattern)))
 }
 
-fn has_any(text: &str, wanted: &[&str]) -> bool {
+pub(super) fn has_any(text: &str, wanted: &[&str]) -> bool {
     parser::words(text).is_none_or(|words| words.iter().any(|it| wanted.contains(&&*it.name)))
 }

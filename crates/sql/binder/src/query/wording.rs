@@ -94,7 +94,9 @@ impl Scope<'_> {
         let is_row = ty.scalar().is_row();
         // Of a row's literal a body keeps only the type, and a view nothing.
         let is_kept = !is_row || self.views.defines_a_body();
-        if is_kept && let Some(choices) = &mut self.choices {
+        if (is_kept || matches!(self.views, Views::Running(_)))
+            && let Some(choices) = &mut self.choices
+        {
             choices.literals.push((text.to_owned(), ty));
         }
         if !matches!(self.views, Views::Defining(_)) {

@@ -78,7 +78,7 @@ impl Engine {
         };
 
         let statements = StatementCache::new(memory.clone());
-        Self {
+        let engine = Self {
             host: host.clone(),
             executor: Rc::new_cyclic(|itself| Executor {
                 catalogs: Catalogs::new(
@@ -110,9 +110,12 @@ impl Engine {
                 settings,
                 last_row_key: Default::default(),
                 routines: Default::default(),
+                renewals: Default::default(),
             }),
             statements: Rc::new(statements.into()),
-        }
+        };
+        engine.executor.renew_what_is_loaded();
+        engine
     }
 
     pub fn recorder(&self) -> &Rc<stats::Recorder> {

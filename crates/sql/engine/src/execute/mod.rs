@@ -65,6 +65,7 @@ pub struct Executor {
     pub mirrors: pg_catalog::Mirrors,
     pub settings: Settings,
     pub routines: routine::Routines,
+    pub renewals: define::Renewals,
     /// The hidden key that was last given to a row.
     pub last_row_key: Cell<u128>,
 }

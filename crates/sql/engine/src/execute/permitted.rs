@@ -37,10 +37,16 @@ impl Permitted {
     }
 
     /// For a statement of a routine that an index or a generated column calls. Its role is the
-    /// routine's owner, who need not be able to log in.
+    /// routine's owner, who need not be able to log in. Whoever stands for its invoker must be allowed it too.
     pub(super) fn confined(plan: Rc<Plan>, session_state: &SessionState) -> Result<Self, SqlError> {
-        let role = session_state.variables.actor().current;
-        plan.permit.needs().check(role, plan.permit.catalog())?;
+        let owner = session_state.variables.actor().current;
+        let invoker = session_state
+            .calls
+            .confined_invoker()
+            .filter(|it| *it != owner);
+        for role in invoker.into_iter().chain([owner]) {
+            plan.permit.needs().check(role, plan.permit.catalog())?;
+        }
         Ok(Self(plan))
     }
 
@@ -127,6 +133,13 @@ impl Executor {
         }
         let intent = session_state.intent(session_state.is_in_block, txn);
         catalogs.note_holder(draft, txn, intent);
+        if self.renewals.hold_up(&plan) {
+            let admission =
+                Box::pin(self.admit_after_renewal((&plan, path), session_state, txn)).await?;
+            return Ok(
+                (admission == Admission::Granted).then(|| Permitted::noted(plan, session_state))
+            );
+        }
         if matches!(plan.root, Root::Utility)
             || catalogs.admit_at_once((&plan, &path), &mut draft.borrow_mut(), txn)
         {

@@ -273,8 +273,8 @@ impl<'a> Dependencies<'a> {
         for routine in catalog.routines() {
             let address = (super::PG_PROC, routine.oid, 0);
             // A body that was stored with no bindings is printed from those that it has now.
-            let is_unbound = routine.standard_text().is_some() && routine.bindings().is_none();
-            let bound = is_unbound
+            let bound = routine
+                .is_unbound()
                 .then(|| mirror.with_explicit_body(routine))
                 .flatten();
             let routine = bound.as_ref().unwrap_or(routine);

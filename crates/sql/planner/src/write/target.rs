@@ -189,7 +189,7 @@ impl Target {
         for (position, expr) in self.generated().iter().filter(|it| !kept.contains(&it.0)) {
             let catalog = self.catalog_for(writer, vintage);
             values[*position] =
-                catalog.compute(expr, &values, catalog::Computed::GeneratedColumn)?;
+                catalog.compute(expr, &values, catalog::Computed::column_of(&self.table))?;
         }
         let catalog::AdmittedRow {
             key,

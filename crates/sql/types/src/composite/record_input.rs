@@ -7,7 +7,9 @@ use crate::library::Arguments;
 use crate::signature::Coercion;
 use crate::time::Style;
 use crate::wire::{self, Format, take};
-use crate::{Expr, Function, Modifier, Operation, Record, SqlError, SqlState, Type, Value};
+use crate::{
+    Category, Expr, Function, Modifier, Operation, Record, SqlError, SqlState, Type, Value,
+};
 
 impl Expr {
     /// Turns what was sent into `ty`: a composite type, or an array of one.
@@ -24,7 +26,8 @@ impl Expr {
 fn needs_zone(template: &Record) -> bool {
     (template.fields().iter().zip(template.values())).any(|(field, detail)| match detail {
         Value::Record(inner) => needs_zone(inner),
-        _ => field.ty.is_shown_by_session(),
+        // A date is shown alike to all, but is read by the order of day and month.
+        _ => field.ty.is_shown_by_session() || field.ty.scalar().category() == Category::DateTime,
     })
 }
 

@@ -2,11 +2,9 @@
 //!
 //! PostgreSQL leaves such an index wrong when its function changes. Here that would strand its entries.
 
-use std::rc::Rc;
+use catalog::{Index, IndexState, Oid};
 
-use catalog::{Index, IndexState, Oid, Table};
-use types::Type;
-
+use crate::definition::authority::may_read;
 use crate::definition::editor::Editor;
 use crate::definition::index::index_mut;
 use crate::indexed::{Reach, Reaches};
@@ -35,12 +33,17 @@ impl Editor<'_> {
                 let now = later.of(table, index);
                 let Some(then) = earlier.of_earlier(index) else {
                     // A dump has its grants last, and they will build it again if it must wait for them.
-                    if self.given.vintage == types::Vintage::Restored && now.lacks_usage(&after) {
+                    if self.given.vintage == types::Vintage::Restored
+                        && now.lacks_usage(table, &after)
+                    {
                         self.outdated.insert(index.oid);
                     }
                     continue;
                 };
-                if now.outdates(&then, index, is_revocation) || may_be_mended(index, &now) {
+
+                if now.outdates(&then, index, is_revocation)
+                    || may_be_mended(index, &now) && may_read(self.given.names, table)
+                {
                     // If its own expressions have gained a domain's check, a row that breaks that fails the command.
                     let is_revised = matches!(before.relation(index.oid),
                         Some(catalog::Relation::Index(_, old)) if !old.expressions().eq(index.expressions()));
@@ -51,15 +54,6 @@ impl Editor<'_> {
                     });
                 }
             }
-        }
-    }
-
-    /// An index whose calls were stored below cluster version 7 is otherwise of use to no query.
-    pub fn renew_calls(&self, table: &Rc<Table>, index: &mut Index) {
-        let keys = index.keys.iter_mut().map(|it| (&mut it.value, it.ty));
-        let all = keys.chain(index.predicate.iter_mut().map(|it| (it, Type::Boolean)));
-        for (expr, ty) in all {
-            *expr = crate::with_renewed_calls(expr, ty, table, &self.names.catalog);
         }
     }
 

@@ -1,7 +1,7 @@
 //! Standard bodies that were stored below cluster version 7, and so have no bindings.
 //!
-//! Only a definition can change what such a body means. So each definition first binds them all, and
-//! runs as if they had been stored so. Afterwards:
+//! The [migration](crate::definition::renewal) binds them, but a definition may come first, and could change
+//! what such a body means. So each binds them all, and runs as if they had been stored so. Afterwards:
 //!
 //! | | if its owner may use the schemas that it names | if not |
 //! |---|---|---|
@@ -37,11 +37,17 @@ impl Editor<'_> {
         command: &Command,
         run: impl FnOnce(&mut Self) -> Bound<()>,
     ) -> Bound<()> {
-        let is_unbound =
-            |it: &&Rc<Routine>| it.standard_text().is_some() && it.bindings().is_none();
         let routines = may_change_meanings(command).then(|| self.before().routines());
+        self.keeping_bodies_of(routines.into_iter().flatten(), run)
+    }
+
+    pub fn keeping_bodies_of<'r>(
+        &mut self,
+        routines: impl IntoIterator<Item = &'r Rc<Routine>>,
+        run: impl FnOnce(&mut Self) -> Bound<()>,
+    ) -> Bound<()> {
         let mut all = Vec::new();
-        for stored in routines.into_iter().flatten().filter(is_unbound).cloned() {
+        for stored in routines.into_iter().filter(|it| it.is_unbound()).cloned() {
             // One that no settings can bind fails whoever calls it, and has no meaning to keep.
             if let Ok(body) = with_bindings(&stored, self.given.names) {
                 let may_have_bindings = self.require_schemas_of(stored.owner, &body.needs).is_ok();

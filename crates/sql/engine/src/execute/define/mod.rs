@@ -2,6 +2,7 @@
 
 mod check_index;
 mod in_use;
+mod renewal;
 mod rewrite;
 mod validate;
 mod work;
@@ -16,6 +17,8 @@ use coordinator::{IfHeld, Transaction};
 use parser::ast::Access;
 use parser::ast::definition::{Behavior, Command, Definition, Kind, TableLock};
 use types::{SqlError, SqlState};
+
+pub use renewal::Renewals;
 
 use super::Executor;
 use crate::{CommandTag, Failure, RowSink, SessionState, variables};

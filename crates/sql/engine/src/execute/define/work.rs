@@ -213,14 +213,14 @@ impl Context<'_> {
             }
             txn.release_savepoint(savepoint);
         }
-        let Some(error) = built.map_err(|it| self.without_values(it, table, index))? else {
+        let Some(error) = built? else {
             return Ok(None);
         };
         let message = format!(
             "index \"{}\" will not be read until its function is mended",
             index.name
         );
-        let error = self.without_values(error.into(), table, index).error;
+
         warnings.push(SqlError::new(SqlState::WARNING, message).with_detail(error.message.clone()));
         let mut table = Table::clone(table);
         let same = table.indexes.iter_mut().filter(|it| it.oid == oid);
@@ -256,28 +256,6 @@ impl Context<'_> {
         let same = table.indexes.iter_mut().filter(|it| it.oid == index.oid);
         same.for_each(|it| it.personal_schemas = Some(reach.personal_schemas().clone()));
         Ok(table.into())
-    }
-
-    /// A routine's error may quote a row, and whoever has changed that routine may have no right to the table.
-    fn without_values(&self, mut failure: Failure, table: &Table, index: &Index) -> Failure {
-        if failure.cause == crate::Cause::Refused
-            && (self
-                .services()
-                .require(catalog::Privileges::SELECT, table.oid))
-            .is_err()
-        {
-            let message = format!(
-                "index \"{}\" cannot take one of its table's rows",
-                index.name
-            );
-            // A routine may spell a row in its SQLSTATE too.
-            let state = match failure.error.state {
-                it @ (SqlState::UNIQUE_VIOLATION | SqlState::FEATURE_NOT_SUPPORTED) => it,
-                _ => SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
-            };
-            failure.error = SqlError::new(state, message);
-        }
-        failure
     }
 
     /// Passes over the rows whose errors it `excuses`, and returns the last of those errors.

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use base::TableId;
-use catalog::{Actor, Catalog, Extent, Need, Needs, Oid, Permit, Privileges, RoutineKind, Use};
+use catalog::{
+    Actor, Catalog, Computed, Extent, Need, Needs, Oid, Permit, Privileges, RoutineKind, Use,
+};
 use planner::PlanContext;
 use resources::{Budget, HeldBytes, Share};
 use types::{SqlError, SqlState};
@@ -28,8 +30,8 @@ pub struct Calls {
     is_transaction_new: Cell<bool>,
     /// Whether the transaction is at READ COMMITTED only because a procedure has begun it.
     is_level_lowered: Cell<bool>,
-    /// See [`confined`](super::confined).
-    are_confined: Cell<bool>,
+    /// The owner of the table for which they are [`confined`](super::confined), if they are.
+    confined_by: Cell<Option<Oid>>,
 
     /// The index whose reach they must stay within.
     index: Cell<Option<Oid>>,
@@ -66,15 +68,19 @@ struct Call {
     table: Option<TableId>,
     /// Who has called which routine, if that took `EXECUTE`.
     executed: Option<(Actor, Oid)>,
+    /// Its routine's owner, if that is `SECURITY DEFINER`.
+    definer: Option<Oid>,
 }
 
 /// Lasts as long as a call.
 pub struct Frame<'a>(&'a Calls);
 
 impl Frame<'_> {
-    pub(super) fn note_execution(&self, actor: Actor, routine: Oid) {
+    pub(super) fn note_execution(&self, actor: Actor, routine: &catalog::Routine) {
         let mut stack = self.0.stack.borrow_mut();
-        stack.last_mut().expect("it is on the stack").executed = Some((actor, routine));
+        let call = stack.last_mut().expect("it is on the stack");
+        call.executed = Some((actor, routine.oid));
+        call.definer = routine.traits.is_security_definer.then_some(routine.owner);
     }
 }
 
@@ -138,7 +144,7 @@ impl Calls {
             is_alone: _,
             is_transaction_new: _,
             is_level_lowered: _,
-            are_confined: _,
+            confined_by: _,
 
             index: _,
         } = self;
@@ -155,9 +161,9 @@ impl Calls {
         self.is_transaction_new.replace(is_new)
     }
 
-    pub(super) fn confine(&self, index: Option<Oid>) {
-        self.index.set(index);
-        self.are_confined.set(true);
+    pub(super) fn confine(&self, computed: Computed<'_>) {
+        self.index.set(computed.index.map(|it| it.oid));
+        self.confined_by.set(Some(computed.owner));
     }
 
     pub(super) fn index(&self) -> Option<Oid> {
@@ -165,7 +171,14 @@ impl Calls {
     }
 
     pub fn are_confined(&self) -> bool {
-        self.are_confined.get()
+        self.confined_by.get().is_some()
+    }
+
+    /// In place of whoever would have invoked a confined routine: the owner of the innermost `SECURITY DEFINER`
+    /// routine, or else of the table.
+    pub fn confined_invoker(&self) -> Option<Oid> {
+        let definer = self.stack.borrow().iter().rev().find_map(|it| it.definer);
+        definer.or(self.confined_by.get())
     }
 
     pub fn is_at_top(&self) -> bool {
@@ -194,6 +207,7 @@ impl Calls {
             caller: caller.map(|it| it.plan_context.clone()),
             table: firing.map(|it| it.table.id),
             executed: None,
+            definer: None,
         });
         Ok(Frame(self))
     }
@@ -204,6 +218,7 @@ impl Calls {
             caller: None,
             table: Some(table),
             executed: None,
+            definer: None,
         });
         Frame(self)
     }

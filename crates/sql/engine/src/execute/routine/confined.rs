@@ -5,7 +5,8 @@
 //! see no table and no clock.
 //!
 //! Each routine has its own owner's rights, whatever calls it. The role that writes the row needs
-//! only `EXECUTE` on those that the expression names, which is part of its statement's permit.
+//! only `EXECUTE` on those that the expression names, which is part of its statement's permit. So that a
+//! `SECURITY INVOKER` routine lends nobody its owner's rights, the table's owner must have them too.
 
 use std::rc::{Rc, Weak};
 
@@ -26,23 +27,19 @@ struct Confined<'a> {
     /// Its session answers for the expression's other services, which a domain's check may have brought.
     outermost: &'a Rc<Routine>,
 
-    index: Option<Oid>,
+    computed: Computed<'a>,
 }
 
 impl Executor {
     pub(crate) fn interpreter(executor: Weak<Self>) -> Interpreter {
         Interpreter(Rc::new(move |catalog, expr, row, computed| {
-            let index = match computed {
-                Computed::Index(index) => Some(index.oid),
-                Computed::GeneratedColumn => None,
-            };
             let routines = catalog.routines_in(expr);
             let row = Confined {
                 executor: &executor.upgrade().expect("it is running the statement"),
                 catalog,
                 row,
                 outermost: routines.first().ok_or_else(gone)?,
-                index,
+                computed,
             };
             expr.evaluate(&row, &[])
         }))
@@ -91,7 +88,7 @@ impl Confined<'_> {
         let path = [("search_path".to_owned(), path.join(", "))];
         let variables = Variables::log_in(owner, &path, &[], catalog)?;
         let session_state = SessionState::new(self.executor, owner.clone(), database, variables);
-        session_state.calls.confine(self.index);
+        session_state.calls.confine(self.computed);
         Ok(session_state)
     }
 }

@@ -355,7 +355,7 @@ impl Nest<'_> {
                     self.caller.and_then(|it| it.definer.or(it.opener)),
                 );
                 let actor = other.map_or(actor, |it| actor.acting_as(it));
-                frame.note_execution(actor, routine.oid);
+                frame.note_execution(actor, &routine);
                 // A speculative transaction commits only in its own epoch.
                 if !self.txn.is_speculative() {
                     let right = (Privileges::EXECUTE, routine.oid);

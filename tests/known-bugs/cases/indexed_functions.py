@@ -312,3 +312,17 @@ def a_definition_that_would_rebuild_an_index_needs_select_on_its_table(db):
     bank("GRANT SELECT ON cards TO other")
     other(*changes)
     expect(bank("SELECT ledgerline.check_index('by_norm'), number FROM cards WHERE norm(number) = 'a!'") == [(1, "a")], "the index is behind")
+
+
+@case("wrong", coordinators=1, control=False)
+def a_unique_index_that_lacks_a_row_takes_no_new_entry(db):
+    """Its function now fails for the first row, which so has no entry. The second would otherwise take that row's key."""
+    session = db.session()
+    function = "CREATE OR REPLACE FUNCTION norm(t text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN {} RETURN lower(t); END $$".format
+    session(function(""), "CREATE TABLE users (name text, visits int)", "CREATE UNIQUE INDEX ON users (norm(name))")
+    session("INSERT INTO users VALUES ('ANN', 0), ('bob', 0), ('cy', 0)", function("IF t = 'ANN' THEN RAISE 'no'; END IF;"))
+    writes = "INSERT INTO users VALUES ('ann')", "UPDATE users SET name = 'ann' WHERE name = 'bob'", "UPDATE users SET visits = 1 WHERE name = 'bob'"
+    found = [session.error(it) for it in (*writes, "DELETE FROM users WHERE name = 'cy'")]
+    expect(found == ["55000", "55000", None, None], found)
+    found = [session.error(it) for it in (function(""), *writes)]
+    expect(found == [None, "23505", "23505", None], found)

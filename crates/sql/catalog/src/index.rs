@@ -66,13 +66,14 @@ pub enum IndexState {
     WriteOnly,
     /// The same, now that no writer is left who does not keep it up.
     Backfilling,
-    /// It is kept up and it enforces uniqueness, but a query must not use it.
-    ///
-    /// An index is stored so if a change has made its routine fail for some rows, which have no entries.
-    /// A transaction also sees one so that was built from later rows than its snapshot shows, or on a
-    /// column that only those keep free of nulls.
+    /// A change has made its routine fail for some rows, which have no entries. A query must not use it.
+    /// It is kept up, but if it is unique it takes no new entry, which could be a duplicate of such a row.
     #[serde(rename = "AheadOfSnapshot")]
     Unreadable,
+    /// It is stored as ready, but was built from later rows than this transaction's snapshot shows, or on a
+    /// column that only those keep free of nulls. It enforces uniqueness, but a query must not use it.
+    #[serde(skip_deserializing)]
+    AheadOfSnapshot,
     Ready,
 }
 

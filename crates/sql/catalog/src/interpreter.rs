@@ -145,6 +145,17 @@ impl Index {
         self.personal_schemas.is_none() && self.expressions().any(calls_a_routine)
     }
 
+    /// The error of a new entry in a unique index that is [unreadable](crate::IndexState::Unreadable).
+    pub fn cannot_enforce_uniqueness(&self) -> SqlError {
+        let message = format!(
+            "unique index \"{}\" lacks some rows, and takes no new ones",
+            self.name
+        );
+        SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+            .with_detail("A change has made its function fail for those rows.")
+            .with_hint("Correct the function, or delete those rows and REINDEX.")
+    }
+
     /// The error of whatever would work out one of its entries, while it [awaits renewal](Self::awaits_renewal).
     fn not_renewed(&self) -> SqlError {
         let message = format!("index \"{}\" must be built again", self.name);

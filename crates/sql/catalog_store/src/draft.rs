@@ -293,7 +293,7 @@ fn fit_to_snapshot(table: &Rc<Table>, old: Option<&Rc<Table>>) -> Option<Table> 
     table.indexes.iter().any(is_ahead).then(|| {
         let mut table = Table::clone(table);
         for index in table.indexes.iter_mut().filter(|it| is_ahead(it)) {
-            index.state = IndexState::Unreadable;
+            index.state = IndexState::AheadOfSnapshot;
         }
         table
     })

@@ -434,6 +434,10 @@ impl Target {
     fn entry_to_add(&self, index: &Index, row: &[Value]) -> Result<Option<Entry>, SqlError> {
         match index.state {
             IndexState::DeleteOnly => Ok(None),
+            IndexState::Unreadable if index.is_unique() => {
+                let entry = self.table.entry(index, row, &self.catalog)?;
+                entry.map_or(Ok(None), |_| Err(index.cannot_enforce_uniqueness()))
+            }
             _ => self.table.entry(index, row, &self.catalog),
         }
     }

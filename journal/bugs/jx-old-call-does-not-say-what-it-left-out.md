@@ -1,6 +1,6 @@
 # A default that 0.4.0 stored keeps a replaced function's old default argument
 
-Status: open
+Status: an upgrade step
 
 **Found by.** A tester of the operator's tools, who had not written the code.
 
@@ -14,3 +14,7 @@ for calls that gave the value, too. `CREATE OR REPLACE` now warns if a stored ca
 **For users.** After finalizing, create again each default, check and index that leaves out an argument.
 
 **Test.** `./dev known-bugs an_old_default_follows`.
+
+## In 0.5.0
+
+The catalog and a dump show `fee(2)`, so that is the definition. The [migration](../one-migration.md) renews the rest of an old call. The test is now `an_old_default_that_left_an_argument_out_shows_the_value_that_it_keeps`.

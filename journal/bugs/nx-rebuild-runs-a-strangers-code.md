@@ -1,6 +1,6 @@
 # A rebuild runs a stranger's code over rows that it may not read
 
-Status: mended, but for one kind
+Status: mended
 
 **Found by.** A tester of privileges.
 
@@ -16,3 +16,8 @@ To leave the index unbuilt would stop the table's writers whenever the owner of 
 In PostgreSQL the same overload runs at the next insert, with the writer's rights.
 
 **Test.** `./dev known-bugs a_rebuilds a_strangers_schema_whose_name_is`.
+
+## Ended in 0.5.0
+
+The change is refused with `42501`, before any row is read, unless its role owns the table or may read it. That refuses what PostgreSQL accepts, but there the same overload can copy the table at the next insert.
+The check looks at the alteration's work, not at the reason for it, so it also covers a new default argument, which took another path. Errors are no longer disguised.

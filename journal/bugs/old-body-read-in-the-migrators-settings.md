@@ -1,6 +1,6 @@
 # An old body's meaning depended on the settings of whoever migrated or dumped
 
-Status: mended, but for the dump of a row's literal
+Status: mended
 
 **Found by** a tester of operators' tools. 0.4.0 has the first half in a wider form.
 
@@ -31,3 +31,8 @@ Binding without reading the literals was not chosen: `GROUP BY` and `ON CONFLICT
   `a_dump_leaves_a_time_in_an_old_bodys_row_literal_to_its_callers` is expected to fail.
 - So is one literal that is read as two types at once, as in `'01/02/2027' IN (day, note)`.
 - A body that binds only under an offset which no named zone has is still taken for broken.
+
+## The row's literal, in 0.5.0
+
+It is now printed as a cast from text too. A later `ALTER TYPE` then fails the loaded body loudly, as in PostgreSQL, which beats a wrong date.
+The first attempt still gave 2 January: `text::term` ignored `DateStyle` unless the row also had a `timestamptz` or an interval. That was a wrong answer of its own, in any query, and `tests/sql/postgres/row_input_dates.slt` pins its fix.

@@ -19,6 +19,6 @@ A first guess was that a sound voter had fallen behind the [smaller log of a sma
 | Excuse no replica | Every move would turn a sound cluster `degraded`, and page whoever is on call. |
 | Excuse only a replica that is not a voter | A report does not say who votes, and a new field would work only after the next upgrade is finalized. The two rules differ only for the few log entries between a newcomer's catching up and its promotion. |
 
-The power cuts then passed twice, with 5 first starts and 20 rounds each: with seed 110876, and unseeded. That was on a debug build at a load of about 40, with the images on tmpfs.
+The power cuts then passed three times of three, with 5 first starts and 20 rounds each: with seeds 110876 and 7, and unseeded. That was on a debug build at a load of 30 to 57, with the images on tmpfs.
 
 **Test.** `a_cluster_is_not_healthy_while_a_wiped_replica_of_a_moving_shard_is_rebuilt`, whether the wiped node leaves or stays, and `a_cluster_stays_healthy_while_a_move_fills_an_extra_replica`.

@@ -31,6 +31,7 @@ mod notices;
 mod prepared;
 mod readiness;
 mod replication;
+mod route;
 mod session;
 mod statistics;
 mod template_check;

@@ -19,7 +19,7 @@ mod build;
 mod early;
 mod explicit_locks;
 mod expr;
-mod fast_path;
+mod fitness;
 mod footprint;
 mod hidden_calls;
 mod interplay;
@@ -44,7 +44,7 @@ use catalog::{Catalog, Oid, Permit, Table};
 pub use access::{Access, Reach, Span};
 pub use basis::Basis;
 pub use early::Early;
-pub use fast_path::FastPath;
+pub use fitness::{Fitness, Obstacle, READS_THE_CLOCK};
 pub use node::*;
 pub use outline::{Outline, Outliner};
 pub use picks::Picks;
@@ -78,6 +78,10 @@ pub struct Plan {
     pub early: Early,
     pub picks: Option<Picks>,
     pub template: Option<Template>,
+    /// Which routes it may take.
+    pub fitness: Fitness,
+    /// If it is an EXPLAIN, the same for the statement that it explains.
+    pub subjects_fitness: Option<Box<Fitness>>,
     /// Present in a general plan, if another might suit the data better.
     pub tailor: Option<Box<Tailor>>,
 }
@@ -91,15 +95,6 @@ pub enum Root {
     Explain(Box<Root>),
     /// Run straight from its statement.
     Utility,
-}
-
-impl Root {
-    fn explained_if(self, is_explained: bool) -> Self {
-        match is_explained {
-            true => Self::Explain(self.into()),
-            false => self,
-        }
-    }
 }
 
 /// The statement's general plan.
@@ -156,7 +151,6 @@ fn plan_with(
     (written.iter()).try_for_each(|it| binder::indexed::check_upkeep(it, catalog))?;
     let named = statement.permit.needs().objects();
     let used = BTreeSet::from_iter(named.chain(written.iter().map(|table| table.oid)));
-    let root = root.explained_if(statement.is_explained);
     let mut plan = Plan {
         description: Rc::new(statement.description),
         written,
@@ -170,10 +164,27 @@ fn plan_with(
         permit: statement.permit,
         input_checks: statement.input_checks,
         template: None,
+        fitness: Fitness::default(),
+        subjects_fitness: None,
         tailor: None,
     };
-    plan.template = Template::of(&plan);
+    plan.judge_routes(statement.is_explained);
     Ok((plan, facts))
+}
+
+impl Plan {
+    /// Fills in what follows from the rest of it. An EXPLAIN takes none of its subject's shortcuts.
+    fn judge_routes(&mut self, is_explained: bool) {
+        self.template = Template::of(self);
+        self.fitness = Fitness::of(self);
+        if is_explained {
+            let subject = std::mem::replace(&mut self.root, Root::Utility);
+            self.root = Root::Explain(subject.into());
+            self.subjects_fitness = Some(self.fitness.into());
+            (self.is_blind, self.early, self.template) = (false, Early::No, None);
+            self.fitness = Fitness::of(self);
+        }
+    }
 }
 
 fn written_by(root: &Root, plan_context: &PlanContext) -> Vec<Rc<Table>> {

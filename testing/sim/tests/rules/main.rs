@@ -43,6 +43,7 @@ mod proxies;
 mod reads;
 mod refreshes;
 mod rewinds;
+mod routes;
 mod savepoints;
 mod sequences;
 mod serializable;

@@ -6,14 +6,15 @@ use std::time::Duration;
 
 use base::{HashMap, ShardId, Slot};
 use coordinator::{Traffic, Transaction};
-use parser::ast::{Explain, ExplainFormat};
-use planner::{FastPath, Outline, Outliner, Root};
+use parser::ast::{Explain, ExplainFormat, IsolationLevel};
+use planner::{Fitness, Outline, Outliner, Root};
 use serde_json::{Map, Value as Json, json};
 use types::SqlError;
 
 use super::{Context, Executor, Permitted, Run};
 use crate::interface::Nowhere;
-use crate::{CommandTag, Failure, RowSink, SessionState};
+use crate::route::{self, Choice, Circumstances};
+use crate::{CommandTag, Failure, RowSink, SessionState, Templates};
 
 /// What each node has done, by its identity.
 #[derive(Default)]
@@ -72,15 +73,8 @@ impl Executor {
             false => None,
         };
         let mut totals = totals(&outline, analysis.as_ref(), options);
-        if let Some(fast_path) = FastPath::of(subject, &plan.plan_context) {
-            let verdict = fast_path.obstacle.map(|it| format!("no, because {it}"));
-            totals.extend([
-                ("Fast Path", verdict.as_deref().unwrap_or("yes").into()),
-                (
-                    "Transaction Round Trips",
-                    fast_path.round_trips(outline.round_trips).into(),
-                ),
-            ]);
+        if let Some(fitness) = plan.subjects_fitness.as_deref() {
+            totals.extend(self.routes(fitness, session_state, (&outline, options)));
         }
         let activities = analysis.as_ref().map(|it| &it.activities);
         let mut lines = Vec::new();
@@ -107,6 +101,58 @@ impl Executor {
         Ok(CommandTag::Plain("EXPLAIN"))
     }
 
+    /// The lines that say how a statement with this `fitness` would be run.
+    fn routes(
+        &self,
+        fitness: &Fitness,
+        session_state: &SessionState,
+        (outline, options): (&Outline, &Explain),
+    ) -> Vec<(&'static str, Json)> {
+        let in_pieces = Circumstances {
+            has_advisory_locks: session_state.locks.guard_commits(),
+            is_read_committed: matches!(
+                session_state.variables.isolation(),
+                IsolationLevel::ReadUncommitted | IsolationLevel::ReadCommitted
+            ),
+            ..Circumstances::default()
+        };
+        let whole = Circumstances {
+            may_arrive_whole: true,
+            is_read_ahead: self.settings.templates != Templates::Ignore,
+            is_alone: true,
+            ..in_pieces
+        };
+        let [whole, in_pieces] = [whole, in_pieces].map(|it| route::choose(Some(fitness), &it));
+        let mut lines = Vec::new();
+        if fitness.writes {
+            let is_fast = whole.off_fast_path.is_none();
+            let round_trips = fitness.round_trips(is_fast, outline.round_trips);
+            lines.extend([
+                (
+                    "Fast Path",
+                    because(if is_fast { "yes" } else { "no" }, whole.off_fast_path),
+                ),
+                ("Transaction Round Trips", round_trips.into()),
+            ]);
+        }
+        if fitness.writes || fitness.against_write_set.is_none() || options.is_verbose {
+            let route = |it: Choice, obstacle| because(it.route.name(), obstacle);
+            // What a write could gain most by is the fast path, and what a query could is to run early.
+            let off_fast_path = whole.off_fast_path.filter(|_| fitness.writes);
+            lines.extend([
+                (
+                    "Route If Sent Whole",
+                    route(whole, off_fast_path.or(whole.not_faster)),
+                ),
+                (
+                    "Route If Sent In Pieces",
+                    route(in_pieces, in_pieces.not_faster),
+                ),
+            ]);
+        }
+        lines
+    }
+
     async fn analyze(
         &self,
         (plan, subject): (&Permitted, &Root),
@@ -127,6 +173,12 @@ impl Executor {
             time: self.host.now() - start,
         })
     }
+}
+
+fn because(verdict: &str, obstacle: Option<&str>) -> Json {
+    obstacle.map_or(verdict.into(), |it| {
+        format!("{verdict}, because {it}").into()
+    })
 }
 
 fn hide_forecasts(outline: &mut Outline) {

@@ -36,8 +36,7 @@ impl Session {
         sink: &mut impl RowSink,
     ) -> Result<Completion, Failure> {
         if !matches!(statement, SessionStatement::Commit(_)) && self.is_provisional() {
-            self.activity()
-                .leave_fast_path(super::slow_path::INTERRUPTS);
+            self.activity().leave_fast_path(super::routing::INTERRUPTS);
             return Err(Failure::needs_snapshot());
         }
         match statement {

@@ -1,35 +1,28 @@
-//! Decides whether a statement runs beside its trip to the oracle. It does if it only reads one row by its
-//! key, or is at READ COMMITTED and only locks or changes rows that it names.
+//! Starts a statement whose [route](crate::route) is the early one, so that it runs beside its trip to the oracle.
 //! `coordinator`'s `early` has the rule.
 
 use std::rc::Rc;
 use std::sync::Arc;
 
-use coordinator::Isolation;
 use futures_lite::future::zip;
-use parser::ast::Statement;
 use planner::{Early, Plan};
 use types::Value;
 
-use super::{Block, Lookahead, Session};
+use super::Session;
 use crate::engine::parameters_for;
 use crate::execute::Snapshot;
 use crate::{Failure, Invocation, Origin, Prepared};
 
 impl Session {
     /// Begins the transaction, if there is none, and says where the statement is to get its snapshot.
+    /// It runs early if it has an `early_plan`, and the coordinator has a recent timestamp at hand.
     pub(super) async fn snapshot_for(
         &mut self,
         (prepared, origin): (&Prepared, Origin<'_>),
         parameters: &Arc<[Value]>,
-        lookahead: Lookahead,
+        early_plan: Option<Rc<Plan>>,
     ) -> Result<Snapshot, Failure> {
-        let has_own_snapshot = self.isolation() == Isolation::ReadCommitted;
-        let is_alone = self.transaction.is_none()
-            && (self.state.block == Block::Implicit && lookahead == Lookahead::Sync
-                || base::planted!("take-a-proof-for-a-snapshot"));
-        let plan = (has_own_snapshot || is_alone).then(|| self.plan_to_run_early(prepared));
-        let Some(plan) = plan.flatten() else {
+        let Some(plan) = early_plan else {
             return self.ready_transaction().await;
         };
         match &plan.early {
@@ -52,7 +45,7 @@ impl Session {
                     return Ok(Snapshot::Present);
                 }
             }
-            Early::Locks if has_own_snapshot && prepared.early_record.is_worth_a_try() => {
+            Early::Locks => {
                 if self.transaction.is_none()
                     && let Some(transaction) = self.engine.coordinator().begin_early()
                 {
@@ -64,21 +57,8 @@ impl Session {
                     return Ok(Snapshot::Early);
                 }
             }
-            Early::Locks | Early::No => {}
+            Early::No => {}
         }
         self.ready_transaction().await
-    }
-
-    /// The plan that the statement will most likely have at its snapshot, if nothing rules out an early run.
-    fn plan_to_run_early(&self, prepared: &Prepared) -> Option<Rc<Plan>> {
-        let epoch = self.engine.coordinator().likely_catalog();
-        let is_plain = self.transaction.as_ref().is_none_or(|txn| {
-            txn.check_settled().is_ok()
-                && self.session_state.draft.borrow().shared_epoch(txn) == Some(epoch)
-        });
-        let is_retry = self.predecessor.is_some() || self.first_run.is_some();
-        let is_copy = matches!(prepared.statement(), Statement::CopyOut(_));
-        let plan = (self.engine).ready_plan(prepared, &self.session_state, epoch);
-        plan.filter(|_| is_plain && !is_retry && !is_copy)
     }
 }

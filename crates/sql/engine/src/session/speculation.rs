@@ -17,9 +17,10 @@ use futures_lite::future::zip;
 use parser::ast::IsolationLevel;
 use planner::Plan;
 
-use super::slow_path;
+use super::routing;
+use crate::route::Standing;
 use crate::track_record::TrackRecord;
-use crate::{CommandTag, Engine, Failure, Invocation, Prepared, RowSink, SessionState};
+use crate::{CommandTag, Engine, Failure, Invocation, RowSink, SessionState};
 
 /// How often a transaction that has timed out is tried blind again. Run in the ordinary way
 /// it needs its rows to itself, which holds up all additions to them, so that more time
@@ -73,9 +74,12 @@ impl SpeculationState {
         matches!(self, Self::Speculating(_) | Self::Lost { .. })
     }
 
-    /// Whether it has answered a statement on a bet that still stands.
-    fn is_under_way(&self) -> bool {
-        matches!(self, Self::Speculating(it) if !it.answers.is_empty())
+    pub fn standing(&self) -> Standing {
+        match self {
+            Self::Open | Self::Reopened(_) => Standing::Undecided,
+            Self::Speculating(_) => Standing::Gathering,
+            Self::Lost { .. } | Self::Replaying(_) | Self::Ordinary => Standing::Ordinary,
+        }
     }
 
     /// The epoch that the gathered changes were planned for, which their commit will confirm.
@@ -94,85 +98,75 @@ impl SpeculationState {
         };
     }
 
-    /// Makes the bet, if this is the transaction's first statement and it can be run blind.
-    pub fn consider(&mut self, engine: &Engine, prepared: &Prepared, session_state: &SessionState) {
-        let retries = match *self {
-            Self::Open => 0,
-            Self::Reopened(retries) => retries,
-            _ => return,
-        };
-        let coordinator = engine.coordinator();
-        let plan = engine.ready_plan(prepared, session_state, coordinator.likely_catalog());
-        if plan.is_some_and(|it| it.is_blind) && prepared.track_record.is_worth_a_try() {
-            session_state
-                .clearance
-                .borrow_mut()
-                .start(engine.host().now());
-            *self = Self::Speculating(Box::new(Speculation {
-                transaction: coordinator.speculate(prepared.track_record.upserts()),
-                answers: Vec::with_capacity(4),
-                retries,
-                track_record: prepared.track_record.clone(),
-            }));
+    /// Whether a bet that was lost has left numbers, which must be [given back](abandon_draws).
+    pub fn has_left_draws(&self, session_state: &SessionState) -> bool {
+        self.standing() != Standing::Gathering && !session_state.blind_draws.borrow().is_empty()
+    }
+
+    /// The true answer to the next statement, if a blind run has failed and has shown what that is.
+    pub fn replay(&mut self) -> Option<Result<CommandTag, Failure>> {
+        match self {
+            Self::Replaying(answers) => answers.pop_front(),
+            _ => None,
         }
     }
 
-    /// The answer to a statement, or `None` if it must be run in an ordinary transaction.
+    /// Makes the bet, unless an earlier statement has.
+    fn begin(&mut self, engine: &Engine, invocation: Invocation<'_>) -> &mut Speculation {
+        if let Self::Open | Self::Reopened(_) = self {
+            let retries = if let Self::Reopened(it) = self {
+                *it
+            } else {
+                0
+            };
+            let track_record = &invocation.prepared.track_record;
+            (invocation.session_state.clearance.borrow_mut()).start(engine.host().now());
+            *self = Self::Speculating(Box::new(Speculation {
+                transaction: engine.coordinator().speculate(track_record.upserts()),
+                answers: Vec::with_capacity(4),
+                retries,
+                track_record: track_record.clone(),
+            }));
+        }
+        match self {
+            Self::Speculating(speculation) => speculation,
+            _ => unreachable!("a transaction that has left the fast path never returns to it"),
+        }
+    }
+
+    /// The provisional answer to a statement whose [route](crate::route) is speculation.
     pub async fn answer(
         &mut self,
         engine: &Engine,
-        invocation: Invocation<'_>,
+        (invocation, plan): (Invocation<'_>, Rc<Plan>),
         sink: &mut impl RowSink,
-    ) -> Result<Option<CommandTag>, Failure> {
-        if !self.is_under_way() && !invocation.session_state.blind_draws.borrow().is_empty() {
-            Box::pin(abandon_draws(engine, invocation.session_state)).await;
-        }
-        let speculation = match self {
-            Self::Speculating(speculation) => speculation,
-            Self::Replaying(answers) => return answers.pop_front().transpose(),
-            _ => return self.turn_ordinary().map(|()| None),
-        };
+    ) -> Result<CommandTag, Failure> {
+        let speculation = self.begin(engine, invocation);
         let transaction = &mut speculation.transaction;
-        let epoch = transaction.catalog_epoch();
-        let plan = engine.ready_plan(invocation.prepared, invocation.session_state, epoch);
         let activity = &invocation.session_state.activity;
-        let plan = match plan {
-            Some(plan) if plan.is_blind => plan,
-            other => {
-                activity.leave_fast_path(slow_path::of_plan(other.as_deref()));
-                return Err(Failure::needs_snapshot());
-            }
-        };
         sink.withhold();
         invocation.session_state.has_read_clock.set(false);
         (invocation.session_state.blind_draws.borrow_mut())
             .expect(&invocation.prepared.track_record.forecast);
-        let (calls, record) = (
-            plan.plan_context.reentry.happens,
-            &invocation.prepared.track_record,
-        );
-        if calls && !speculation.answers.is_empty() && !record.is_worth_a_try() {
-            return Err(Failure::needs_snapshot());
-        }
         let outcome = Box::pin(engine.execute(invocation, transaction, sink)).await;
         let rounds = transaction.gathered().map_or(0, Blind::rounds);
-        if calls {
-            record.note_routine(
+        if plan.fitness.calls_routines {
+            invocation.prepared.track_record.note_routine(
                 outcome.is_ok() && rounds > 0 && !invocation.session_state.has_read_clock.get(),
             );
         }
         let tag = outcome.inspect_err(|failure| {
             if failure.error == Failure::needs_snapshot().error {
-                activity.leave_fast_path(slow_path::NEEDS_AN_ANSWER);
+                activity.leave_fast_path(routing::NEEDS_AN_ANSWER);
             }
         })?;
         if invocation.session_state.has_read_clock.get() {
             // That time may be meant to follow a lock, and none is taken until the commit.
-            activity.leave_fast_path(slow_path::READS_THE_CLOCK);
+            activity.leave_fast_path(planner::READS_THE_CLOCK);
             return Err(Failure::needs_snapshot());
         }
         speculation.answers.push(Answer { plan, tag, rounds });
-        Ok(Some(tag))
+        Ok(tag)
     }
 
     /// Fails if that would break a provisional answer.
@@ -214,7 +208,7 @@ impl SpeculationState {
         if let Err(error) = &outcome {
             session_state
                 .activity
-                .leave_fast_path(slow_path::of_commit(error));
+                .leave_fast_path(routing::of_commit(error));
         }
         let next = match outcome {
             Ok(commit) => {
@@ -315,7 +309,7 @@ fn backdate_as_a_snapshot_would(transaction: &mut Transaction, session_state: &S
 }
 
 /// Gives back what a lost bet has drawn, before the statements are run again.
-async fn abandon_draws(engine: &Engine, session_state: &SessionState) {
+pub(super) async fn abandon_draws(engine: &Engine, session_state: &SessionState) {
     let draws = session_state.blind_draws.take();
     draws.forecast().inspect(|it| it.note_waste());
     draws.keep_none(engine.host(), engine.coordinator()).await;

@@ -1,8 +1,8 @@
 //! How a client's statement gets to the [statement runner](crate::execute::Runner).
 //!
 //! [`Session::execute`] first does what only a session can. It checks the state of the block, and opens
-//! an implicit one if there is none. It answers the statement provisionally, if the transaction may
-//! arrive whole (`speculation`). Otherwise it begins the transaction, if this is its first statement
+//! an implicit one if there is none. It has the statement's [route](crate::route) chosen, and answers it
+//! provisionally if that is `speculation`. Otherwise it begins the transaction, if this is its first statement
 //! (`early`, `snapshot`). From there on the runner treats the statement as it does any other.
 
 use std::rc::Rc;
@@ -15,8 +15,10 @@ use planner::{Plan, Root};
 use types::{SqlError, Value};
 
 use super::guess::Guess;
+use super::speculation::abandon_draws;
 use super::{Block, Lookahead, Session};
 use crate::execute::{Admitted, Holdback, Issuer, Parameters, Run, Runnable, Runner, Snapshot};
+use crate::route::Route;
 use crate::{CommandTag, Engine, Failure, Invocation, Loader, Origin, Prepared, RowSink};
 
 /// A statement that a client has sent, in the transaction that is to run it.
@@ -133,31 +135,30 @@ impl Session {
         {
             return Box::pin(self.define_apart(definition, sink)).await;
         }
-        if self.session_state.locks.guard_commits() {
-            self.speculation_state.turn_ordinary()?;
+        if self.speculation_state.has_left_draws(&self.session_state) {
+            Box::pin(abandon_draws(&self.engine, &self.session_state)).await;
         }
-        if self.may_arrive_whole(lookahead)
-            && !matches!(prepared.statement(), Statement::CopyOut(_))
-        {
-            self.speculation_state
-                .consider(&self.engine, prepared, &self.session_state);
+        if let Some(answer) = self.speculation_state.replay() {
+            return answer;
         }
-        self.explain_slow_start(prepared, lookahead);
-        let invocation = Invocation {
-            prepared,
-            origin,
-            parameters,
-            session_state: &self.session_state,
+        let early_plan = match self.choose_route(prepared, lookahead) {
+            (Route::Speculation, Some(plan)) => {
+                let invocation = Invocation {
+                    prepared,
+                    origin,
+                    parameters,
+                    session_state: &self.session_state,
+                };
+                return (self
+                    .speculation_state
+                    .answer(&self.engine, (invocation, plan), sink))
+                .await;
+            }
+            (route, plan) => plan.filter(|_| route == Route::Early),
         };
-        if let Some(tag) = self
-            .speculation_state
-            .answer(&self.engine, invocation, sink)
-            .await?
-        {
-            return Ok(tag);
-        }
+        self.speculation_state.turn_ordinary()?;
         self.session_state.draws.get_mut().keep();
-        let snapshot = (self.snapshot_for((prepared, origin), parameters, lookahead)).await?;
+        let snapshot = (self.snapshot_for((prepared, origin), parameters, early_plan)).await?;
         let tag = {
             let mut runner = self.runner((prepared, origin), parameters);
             // Boxed, so that a statement which is answered above does not pay for its size.

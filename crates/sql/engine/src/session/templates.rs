@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use coordinator::{Blind, BlindError, CatalogEpoch, Group};
 use parser::ast::{Access, IsolationLevel, Sequel, SessionStatement, Statement, TransactionMode};
+use planner::Plan;
 use smallvec::SmallVec;
 use stats::Ending;
 use types::Value;
@@ -21,8 +22,9 @@ use super::speculation::{
 use super::{Block, Described, Session};
 use crate::execute::{Follower, Services, Tally, Unexpected};
 use crate::forecast::Forecast;
+use crate::route::{self, Circumstances, Route, Standing};
 use crate::track_record::TrackRecord;
-use crate::{CommandTag, Failure, Invocation, LateRows, Origin, Prepared, Templates};
+use crate::{CommandTag, Failure, Invocation, LateRows, Origin, Prepared, SessionState, Templates};
 
 /// How often one may draw again that has failed in a wave. Run in the ordinary way, it would hold the
 /// crowded row for as long as a whole wave does.
@@ -37,6 +39,8 @@ pub struct Templated {
     earlier_echoes: usize,
     /// From its first write on, with that statement's track record.
     gathered: Option<(Blind, Rc<TrackRecord>)>,
+    /// Whether the route of any of its statements keeps it out of a batch.
+    must_commit_alone: bool,
     answers: SmallVec<[Answer; 4]>,
     calls: SmallVec<[Call; 6]>,
     /// The text of its last statement, if that had literals.
@@ -60,6 +64,7 @@ pub struct Pipeline {
     calls: SmallVec<[Call; 6]>,
     tally: Tally,
     // These are the first transaction's.
+    must_commit_alone: bool,
     answers: SmallVec<[Answer; 4]>,
     original: String,
     track_record: Rc<TrackRecord>,
@@ -82,6 +87,7 @@ impl Pipeline {
             group: Group::new(blind),
             calls: first.calls,
             tally: first.tally,
+            must_commit_alone: first.must_commit_alone,
             answers: first.answers,
             original: first.original,
             track_record,
@@ -90,6 +96,7 @@ impl Pipeline {
 
     pub fn push(&mut self, next: Templated) -> Result<(), Unexpected> {
         let (blind, _) = next.gathered.ok_or(Unexpected)?;
+        Unexpected::unless(!self.must_commit_alone && !next.must_commit_alone)?;
         Unexpected::unless(self.group.push(blind))?;
         self.calls.extend(next.calls);
         self.tally = next.tally;
@@ -110,6 +117,33 @@ impl Templated {
     /// Whether it is worth reading the parameters of such a statement.
     pub fn may_have(prepared: &Prepared) -> bool {
         matches!(prepared.statement(), Statement::Session(_)) || may_have_a_template(prepared)
+    }
+
+    /// Fails unless the route of its next statement is that of a template.
+    fn check_route(
+        &mut self,
+        prepared: &Prepared,
+        plan: &Plan,
+        session_state: &SessionState,
+    ) -> Result<(), Unexpected> {
+        let circumstances = Circumstances {
+            prepared: Some(prepared),
+            standing: match self.gathered {
+                Some(_) => Standing::Gathering,
+                None => Standing::Undecided,
+            },
+            // The connection takes it back if its end has not arrived.
+            may_arrive_whole: true,
+            is_read_ahead: true,
+            has_advisory_locks: session_state.locks.guard_commits(),
+            ..Circumstances::default()
+        };
+        match route::choose(Some(&plan.fitness), &circumstances).route {
+            Route::BatchedTemplate => {}
+            Route::LoneTemplate => self.must_commit_alone = true,
+            Route::Speculation | Route::Early | Route::Plain => return Err(Unexpected),
+        }
+        Ok(())
     }
 
     fn note_call(&mut self, prepared: &Prepared, origin: Origin<'_>, rows: u64) {
@@ -185,6 +219,7 @@ impl Session {
             epoch: self.engine.coordinator().likely_catalog(),
             earlier_echoes: earlier.map_or(0, |it| it.group.echoes()),
             gathered: None,
+            must_commit_alone: false,
             answers: SmallVec::new(),
             calls: SmallVec::new(),
             original: String::new(),
@@ -207,6 +242,7 @@ impl Session {
         Unexpected::unless(may_have_a_template(prepared))?;
         let (engine, session_state) = (&self.engine, &self.session_state);
         let plan = (engine.ready_plan(prepared, session_state, txn.epoch)).ok_or(Unexpected)?;
+        txn.check_route(prepared, &plan, session_state)?;
         let template = plan.template.as_ref().ok_or(Unexpected)?;
         let invocation = Invocation {
             prepared,
@@ -218,7 +254,6 @@ impl Session {
             &crate::engine::parameters_if_suited(&plan, invocation).ok_or(Unexpected)?;
         let permitted = crate::execute::Permitted::blind(plan.clone(), session_state)?;
         let track_record = &prepared.track_record;
-        Unexpected::unless(txn.gathered.is_some() || track_record.is_trusted())?;
         let (blind, first) = txn.gathered.get_or_insert_with(|| {
             let blind = (engine.coordinator()).begin_blind(txn.epoch, track_record.upserts());
             (blind, track_record.clone())
@@ -371,7 +406,7 @@ impl Session {
                 PipelineOutcome::Unknown(echoes, Failure::of_unknown_blind_commit(has_drawn))
             }
             Err(error) => {
-                (self.activity()).leave_fast_path(super::slow_path::of_commit(&error));
+                (self.activity()).leave_fast_path(super::routing::of_commit(&error));
                 self.activity().retry();
                 if is_group && !matches!(error, BlindError::TimedOut) {
                     return PipelineOutcome::Refused;

@@ -96,6 +96,8 @@ pub struct Explain {
     pub analyze: bool,
     pub is_timed: bool,
     pub shows_costs: bool,
+    /// Whether even a query is shown with its route.
+    pub is_verbose: bool,
     pub format: ExplainFormat,
 }
 

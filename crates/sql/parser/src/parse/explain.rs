@@ -22,6 +22,7 @@ pub fn explain(pg::ExplainStmt { query, options }: pg::ExplainStmt, text: &str) 
         analyze: false,
         is_timed: true,
         shows_costs: true,
+        is_verbose: false,
         format: ExplainFormat::Text,
     };
     for option in options {
@@ -30,9 +31,10 @@ pub fn explain(pg::ExplainStmt { query, options }: pg::ExplainStmt, text: &str) 
             "analyze" => explain.analyze = truth(&name, &value)?,
             "timing" | "summary" => explain.is_timed &= truth(&name, &value)?,
             "costs" => explain.shows_costs = truth(&name, &value)?,
+            "verbose" => explain.is_verbose = truth(&name, &value)?,
             "format" => explain.format = format(&value)?,
             // These ask for more of what is always shown in full, or of what there is none of.
-            "verbose" | "settings" | "buffers" | "wal" => drop(truth(&name, &value)?),
+            "settings" | "buffers" | "wal" => drop(truth(&name, &value)?),
             _ => {
                 return Err(syntax_error(format!(
                     "unrecognized EXPLAIN option \"{name}\""

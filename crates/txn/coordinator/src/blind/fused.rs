@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! admit --> scatter --> note_answer, for each shard --> decide --> conclude
-//!              ^------ a split ---'   '--- a refusal: run in order
+//!              ^------ a split ---'   '--- a refusal: see `fallback`
 //! ```
 //!
 //! Each step is synchronous, and between steps a transaction is only a [`PendingCommit`] in a slab. One
@@ -23,6 +23,7 @@ use slab::Slab;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
+use super::fallback::{self, Fallback};
 use super::pending_commit::{Call, PendingCommit, Share};
 use super::proxies::Proxies;
 use super::{BlindCommit, BlindError, refuse_new_schema};
@@ -202,29 +203,17 @@ impl PendingCommits {
                 base::rare!("txn: requests are dealt again after a split");
                 self.scatter(record);
             }
-            Err(Refusal::Unmatched) => self
-                .end(record)
-                .queued
-                .answer(Err(BlindError::Mispredicted)),
             Err(refusal) => {
-                let pending = self.end(record);
-                if pending.queued.job.blind.is_backdated() {
-                    if matches!(refusal, Refusal::Busy) {
-                        let (slots, now) =
-                            (pending.shares[part].route.slots, self.shared().host.now());
-                        (self.shared().waves).note_refusal(&pending.queued.job.blind, slots, now);
-                    }
-                    return pending.queued.answer(Err(match refusal {
-                        Refusal::Busy => BlindError::Overtaken,
-                        _ => BlindError::NeedsSnapshot,
-                    }));
+                let (shared, pending) = (self.shared(), self.end(record));
+                let (blind, deadline) = (&pending.queued.job.blind, pending.deadline);
+                let Fallback::Return(error) = fallback::choose(blind, &refusal) else {
+                    return (self.coordinator).run_in_order(pending.into_queued(), deadline);
+                };
+                if matches!(error, BlindError::Overtaken) {
+                    let slots = pending.shares[part].route.slots;
+                    shared.waves.note_refusal(blind, slots, shared.host.now());
                 }
-                if pending.queued.job.blind.is_group() && !base::planted!("queue-as-a-group") {
-                    return pending.queued.answer(Err(BlindError::NeedsSnapshot));
-                }
-                let deadline = pending.deadline;
-                self.coordinator
-                    .run_in_order(pending.into_queued(), deadline);
+                pending.queued.answer(Err(error));
             }
         }
     }

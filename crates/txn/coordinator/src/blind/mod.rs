@@ -16,6 +16,7 @@
 //! One that has drawn a number after a change has its locks [backdated](Backdated). It cannot be
 //! committed in order, since its numbers would be stale once it had waited.
 
+mod fallback;
 mod fused;
 mod group;
 mod in_order;

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use binder::definition::{Claim, Hold};
 use catalog::{Catalog, Gate, Oid, SearchPath};
-use coordinator::{IfHeld, Transaction};
+use coordinator::{IfHeld, Transaction, Txn};
 use failure::Failure;
 use planner::Plan;
 
@@ -48,14 +48,16 @@ impl Draft {
         self.premises.has_written_any()
     }
 
-    fn writes_with(&self, plan: &Plan, txn: &Transaction) -> bool {
+    fn writes_with(&self, plan: &Plan, txn: &dyn Txn) -> bool {
         !plan.written.is_empty() || self.premises.has_written_any() || txn.has_changed_catalog()
     }
 
     /// At READ COMMITTED, a change may pass a statement that holds no row yet. What that then writes is
     /// in no new index or storage, where the next statement would look for it.
-    fn check_own_writes(&self, plan: &Plan, txn: &Transaction) -> Result<(), Failure> {
-        match txn.has_been_read_committed() && txn.has_changed_rows() {
+    fn check_own_writes(&self, plan: &Plan, txn: &dyn Txn) -> Result<(), Failure> {
+        match (txn.as_live())
+            .is_some_and(|it| it.has_been_read_committed() && it.has_changed_rows())
+        {
             true => self.premises.check_written_for(plan),
             false => Ok(()),
         }
@@ -115,11 +117,8 @@ impl Author<'_> {
 impl Catalogs {
     /// Has changes wait for `txn`, for whatever its `draft` comes to rely on.
     pub fn note_holder(&self, draft: &RefCell<Draft>, txn: &Transaction, intent: Intent) {
-        // A blind transaction commits only in its own epoch, or is run again unseen.
-        if !txn.is_speculative() {
-            draft.borrow_mut().note_holder(txn.id(), intent);
-            self.attendance.note_use();
-        }
+        draft.borrow_mut().note_holder(txn.id(), intent);
+        self.attendance.note_use();
     }
 
     /// Admits a statement, if that takes no wait and no look at another catalog.
@@ -127,7 +126,7 @@ impl Catalogs {
         &self,
         (plan, path): (&Plan, &SearchPath),
         draft: &mut Draft,
-        txn: &Transaction,
+        txn: &dyn Txn,
     ) -> bool {
         let is_admitted = !draft.sees_its_own()
             && !self.must_look_ahead(plan, draft, txn)
@@ -192,9 +191,9 @@ impl Catalogs {
     }
 
     /// Whether this thread has heard of a later catalog than that of `plan`, whose gates matter to it.
-    pub fn must_look_ahead(&self, plan: &Plan, draft: &Draft, txn: &Transaction) -> bool {
+    pub fn must_look_ahead(&self, plan: &Plan, draft: &Draft, txn: &dyn Txn) -> bool {
         (draft.writes_with(plan, txn) || draft.waits_to_read())
-            && !txn.is_speculative()
+            && txn.as_live().is_some()
             && draft.is_behind(self.coordinator.likely_catalog(), txn)
     }
 
@@ -287,7 +286,7 @@ impl Catalogs {
         plan: &Plan,
         draft: &Draft,
         catalog: &Catalog,
-        txn: &Transaction,
+        txn: &dyn Txn,
     ) -> BTreeMap<Oid, Hold> {
         let used = plan.used.iter().copied();
         if !draft.writes_with(plan, txn) {
@@ -318,14 +317,14 @@ impl Catalogs {
         draft: &Draft,
         read: impl Iterator<Item = Oid>,
         catalog: &Catalog,
-        txn: &Transaction,
+        txn: &dyn Txn,
     ) -> impl Iterator<Item = (Oid, Gate)> {
         let has_gates = catalog.has_gates() && !base::planted!("commit-whatever-was-read");
         let read = read.take_while(move |_| has_gates);
         let gated = read.filter_map(|oid| Some((oid, catalog.gate(oid.of_readers_gate())?)));
         // Under its lock, a gate can only be one whose keeper has gone.
         gated.filter(move |(oid, gate)| {
-            gate.keeper != txn.id()
+            !txn.is_named(gate.keeper)
                 && !draft.holds(&Claim::Object(*oid), Hold::Rely)
                 && !self.sessions.lets_pass(draft, *gate, catalog)
         })

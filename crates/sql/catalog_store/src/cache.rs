@@ -7,7 +7,7 @@ use std::time::Duration;
 use base::{HashMap, Host, SharedCell};
 use binder::definition::Step;
 use catalog::{Catalog, Oid};
-use coordinator::{Attendance, CatalogEpoch, Coordinator, Transaction};
+use coordinator::{Attendance, CatalogEpoch, Coordinator, Txn};
 use failure::Failure;
 use resources::Memory;
 use tokio::sync::OnceCell;
@@ -213,11 +213,7 @@ impl Catalogs {
     }
 
     /// The catalog as of `txn`'s snapshot, without any changes of its own.
-    pub async fn committed(
-        &self,
-        database: Oid,
-        txn: &Transaction,
-    ) -> Result<Rc<Catalog>, Failure> {
+    pub async fn committed(&self, database: Oid, txn: &dyn Txn) -> Result<Rc<Catalog>, Failure> {
         let Some(epoch) = snapshot_epoch(txn) else {
             let (base, Loaded { catalog, .. }, changed) = self.load(database, txn).await?;
             self.outdated
@@ -325,14 +321,14 @@ impl Catalogs {
     async fn load(
         &self,
         database: Oid,
-        txn: &Transaction,
+        txn: &dyn Txn,
     ) -> Result<(Rc<Catalog>, Loaded, Vec<Oid>), Failure> {
         let last = (self.databases.borrow().get(&database)).and_then(|it| it.last.clone());
         let last =
             last.unwrap_or_else(|| Loaded::empty(database, self.first_locale, &self.interpreter));
         let base = last.catalog.clone();
         // Boxed, so that its size is not paid by every statement's future.
-        let (loaded, changed) = Box::pin(last.move_to(&txn.reader().detached())).await?;
+        let (loaded, changed) = Box::pin(last.move_to(&txn.live()?.reader().detached())).await?;
         Ok((base, loaded, changed))
     }
 }

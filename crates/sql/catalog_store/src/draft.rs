@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use binder::definition::{AccessChange, Claim, Hold};
 use catalog::{Actor, Catalog, IndexKey, IndexState, Object, Oid, Table};
-use coordinator::{CatalogEpoch, Isolation, Transaction};
+use coordinator::{CatalogEpoch, Isolation, Transaction, Txn};
 use failure::Failure;
 use imbl::{OrdMap, OrdSet, Vector};
 
@@ -143,22 +143,22 @@ impl Draft {
     pub async fn still_over(
         &self,
         committed: &Rc<Catalog>,
-        txn: &Transaction,
+        txn: &dyn Txn,
     ) -> Result<Rc<Catalog>, Failure> {
         if self.has_changes() {
-            Box::pin(txn.confirm_locks()).await?;
+            Box::pin(txn.live()?.confirm_locks()).await?;
         }
         Ok(self.over(committed))
     }
 
     /// The epoch whose cached plans `txn` may use and add to. A transaction that has changed the
     /// catalog, or gone on to a later one, sees one that is nobody else's, and has none.
-    pub fn shared_epoch(&self, txn: &Transaction) -> Option<CatalogEpoch> {
+    pub fn shared_epoch(&self, txn: &dyn Txn) -> Option<CatalogEpoch> {
         snapshot_epoch(txn).filter(|_| !txn.has_changed_catalog() && self.view_in(txn).is_none())
     }
 
     /// Whether `txn`'s statements see an older catalog than that of `epoch`.
-    pub fn is_behind(&self, epoch: CatalogEpoch, txn: &Transaction) -> bool {
+    pub fn is_behind(&self, epoch: CatalogEpoch, txn: &dyn Txn) -> bool {
         snapshot_epoch(txn)
             .is_none_or(|seen| seen < epoch && self.view().is_none_or(|it| it.epoch < epoch))
     }
@@ -168,13 +168,13 @@ impl Draft {
     }
 
     /// Its viewpoint, unless `txn`'s snapshot has since moved past that.
-    pub(super) fn view_in(&self, txn: &Transaction) -> Option<&Viewpoint> {
+    pub(super) fn view_in(&self, txn: &dyn Txn) -> Option<&Viewpoint> {
         (self.view()).filter(|it| Some(it.epoch) >= snapshot_epoch(txn))
     }
 
     /// The catalog that says who could read the rows of `txn`'s snapshot, for a statement that was
     /// bound in `bound`. Its own grants count, unless they may rest on others' later ones.
-    pub fn of_snapshot(&self, bound: &Rc<Catalog>, txn: &Transaction) -> Rc<Catalog> {
+    pub fn of_snapshot(&self, bound: &Rc<Catalog>, txn: &dyn Txn) -> Rc<Catalog> {
         let view = self.view_in(txn);
         let Some(view) = view.filter(|it| !Rc::ptr_eq(&it.then, &it.committed)) else {
             return bound.clone();
@@ -203,7 +203,7 @@ impl Catalogs {
         &self,
         database: Oid,
         draft: &Draft,
-        txn: &Transaction,
+        txn: &dyn Txn,
     ) -> Result<Rc<Catalog>, Failure> {
         if let Some(view) = draft.view_in(txn) {
             return Ok(view.visible.clone());
@@ -218,7 +218,7 @@ impl Catalogs {
         &self,
         database: Oid,
         draft: &Draft,
-        txn: &Transaction,
+        txn: &dyn Txn,
     ) -> Result<Rc<Catalog>, Failure> {
         match draft.view_in(txn) {
             Some(view) => Ok(view.committed.clone()),

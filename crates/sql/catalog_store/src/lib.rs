@@ -45,7 +45,7 @@ mod sponsor;
 mod stored;
 mod weight;
 
-use coordinator::{CatalogEpoch, Transaction};
+use coordinator::{CatalogEpoch, Txn};
 
 pub use admission::Admission;
 pub use author::{Author, Request, Settled};
@@ -65,7 +65,7 @@ pub use rows::{TableRows, duplicate_in};
 pub use sponsor::{Shield, Sponsor};
 
 /// That of an imported snapshot is not known.
-fn snapshot_epoch(txn: &Transaction) -> Option<CatalogEpoch> {
+fn snapshot_epoch(txn: &dyn Txn) -> Option<CatalogEpoch> {
     let is_imported = txn.has_imported_snapshot() && !base::planted!("import-under-todays-schema");
     (!is_imported).then(|| txn.catalog_epoch())
 }

@@ -1,7 +1,7 @@
 //! Writes a transaction's change log: its own account of what it did to the tables that feeds may give.
 //!
 //! ```text
-//! row changes ------> writes --> order ------------+--> Transaction::log_change --> changefeed
+//! row changes ------> writes --> order ------------+--> Txn::log_change --> changefeed
 //!                                frees each key    |    stores the records          replays them
 //!                                before its reuse  |
 //! DDL and TRUNCATE --> definitions ----------------+

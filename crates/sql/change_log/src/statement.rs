@@ -6,7 +6,7 @@ use std::rc::Rc;
 use catalog::{Catalog, Oid};
 use catalog_store::Draft;
 use changefeed::{Part, Record};
-use coordinator::Transaction;
+use coordinator::Txn;
 use failure::Failure;
 use planner::{KeyChanges, RowEvent};
 use resources::Budget;
@@ -16,7 +16,7 @@ use tokio::sync::Mutex;
 #[derive(Clone, Copy)]
 pub struct StatementLog<'a, 't> {
     /// The statement's parts run side by side, so each takes this for one call at a time.
-    pub txn: &'a Mutex<&'t mut Transaction>,
+    pub txn: &'a Mutex<&'t mut dyn Txn>,
     /// Remembers which tables the transaction has logged and left out, for the check at its commit.
     pub draft: &'a RefCell<Draft>,
     /// The catalog that the statement was planned under.

@@ -60,7 +60,7 @@ impl StatementLog<'_, '_> {
                 .is_some_and(|it| it.1.mode() == coordinator::Mode::Update);
             return Mutations::Unlogged { table, frees };
         }
-        if txn.is_speculative() {
+        if txn.write_set().is_some() {
             return Mutations::ByKeys(batch.keys().map(|key| stored(table, key)).collect());
         }
         // A feed finds the old row by replaying all earlier writes to it. A definition may have rewritten

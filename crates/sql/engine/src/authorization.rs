@@ -19,7 +19,7 @@ use std::rc::Rc;
 use base::Instant;
 use catalog::{Actor, Catalog, Extent, Object, Oid, Permit, Privileges, Use};
 use catalog_store::{Admission, Catalogs, PRIVILEGE_LEASE};
-use coordinator::{CatalogEpoch, Isolation, Transaction};
+use coordinator::{CatalogEpoch, Isolation, Transaction, Txn};
 use types::{Provenance, SqlError, SqlState};
 
 use crate::{Failure, SessionState};
@@ -78,13 +78,13 @@ impl SessionState {
         permit: &Permit,
         planned: Planned,
         catalogs: &Catalogs,
-        txn: &Transaction,
+        txn: &dyn Txn,
     ) -> Result<(), Failure> {
         if self.calls.is_at_top() {
             self.draft.borrow_mut().begin_statement();
         }
         let confirmed_at = self.clearance.borrow().confirmed_at;
-        if txn.is_speculative() && base::planted!("authorize-no-blind-write") {
+        if txn.write_set().is_some() && base::planted!("authorize-no-blind-write") {
             return Ok(());
         }
         let has_own_snapshot = txn.isolation() == Isolation::ReadCommitted;
@@ -117,7 +117,7 @@ impl SessionState {
         permit.check(clearance.judge.insert(permit.catalog().clone()))
     }
 
-    async fn renew(&self, catalogs: &Catalogs, txn: &Transaction) -> Result<(), Failure> {
+    async fn renew(&self, catalogs: &Catalogs, txn: &dyn Txn) -> Result<(), Failure> {
         let asked_at = catalogs.now();
         let (catalog, epoch) = catalogs.latest(self.database_oid).await?;
         let draft = self.draft.borrow().clone();
@@ -130,7 +130,7 @@ impl SessionState {
         Ok(())
     }
 
-    fn judge(&self, permit: &Permit, planned: Planned, txn: &Transaction) -> Result<(), SqlError> {
+    fn judge(&self, permit: &Permit, planned: Planned, txn: &dyn Txn) -> Result<(), SqlError> {
         let (draft, mut clearance) = (self.draft.borrow(), self.clearance.borrow_mut());
         let catalog = match &clearance.renewed {
             Some((epoch, catalog))
@@ -151,7 +151,7 @@ impl SessionState {
         &self,
         permit: &Permit,
         catalogs: &Catalogs,
-        txn: &mut Transaction,
+        txn: &mut dyn Txn,
     ) -> Result<Admission, Failure> {
         let verdict = match &*self.clearance.borrow() {
             Clearance {
@@ -167,7 +167,9 @@ impl SessionState {
         else {
             return Ok(Admission::Granted);
         };
-        if !txn.has_imported_snapshot() && Box::pin(self.pass_the_grant(catalogs, txn)).await? {
+        if !txn.has_imported_snapshot()
+            && Box::pin(self.pass_the_grant(catalogs, txn.live_mut()?)).await?
+        {
             return Ok(Admission::PlanAgain);
         }
         let detail = "That was not yet allowed at the time of this transaction's snapshot.";

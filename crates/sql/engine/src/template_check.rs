@@ -1,6 +1,6 @@
 //! Checks a template against the executor, by running its statement in both ways.
 
-use coordinator::Blind;
+use coordinator::{Blind, Speculation};
 use types::{SqlError, Value};
 
 use crate::execute::Tally;
@@ -45,18 +45,18 @@ impl Engine {
             Summary { tag, rows, changes }
         };
         let execute = || {
-            let (mut txn, mut rows) = (self.coordinator().speculate_from(before.clone()), Count(0));
+            let (mut txn, mut rows) = (Speculation::from(before.clone()), Count(0));
             let (session_state, now) = (invocation.session_state, self.host().now());
             session_state.clearance.borrow_mut().start(now);
             let draft = session_state.draft.borrow().clone();
             let draws = session_state.blind_draws.borrow().clone();
             let sequences = session_state.sequences.borrow().clone();
             earlier_numbers.charge_to(session_state);
-            let tag = base::effort::at_once(self.execute(invocation, &mut txn, &mut rows));
+            let tag = base::effort::at_once(self.speculate(invocation, &mut txn, &mut rows));
             session_state.blind_draws.replace(draws);
             session_state.sequences.replace(sequences);
             session_state.draft.replace(draft);
-            Some(summary(tag?.ok()?, rows.0, txn.gathered()?))
+            Some(summary(tag?.ok()?, rows.0, &txn.write_set))
         };
         base::effort::extend_budget(base::effort::BUDGET);
         let (found, expected) = (Some(summary(tag, rows.count(), after)), execute());

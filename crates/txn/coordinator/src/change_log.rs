@@ -155,9 +155,6 @@ fn piece_bytes(host: &Host) -> usize {
 impl Transaction {
     /// Adds a record to its change log.
     pub async fn log_change(&mut self, record: &[u8]) -> Result<(), TxnError> {
-        if let Some(blind) = &mut self.gathered {
-            return blind.log_change(record);
-        }
         self.log.append(record);
         if self.log.unwritten.len() >= piece_bytes(&self.shared.host) {
             Box::pin(self.write_change_log()).await?;

@@ -5,7 +5,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use base::{Generation, HashMap, Host, ShardId, SharedCell, SlotRange, Timestamp, TxnId};
-use oracle::{Stamp, Unavailable};
+use oracle::{CatalogEpoch, Stamp, Unavailable};
 use protocol::{BulkLane, Router};
 use protocol::{KEEP_ALIVE_EVERY, KeepAlive, ToShard, WriteBasis};
 
@@ -99,6 +99,11 @@ impl Coordinator {
     pub async fn begin_beside_locks(&self) -> Result<Transaction, TxnError> {
         let start = self.0.while_holding_locks(self.0.oracle.now()).await?;
         Ok(Transaction::new(&self.0, start, WriteBasis::Snapshot))
+    }
+
+    /// The schema that is most likely in force.
+    pub fn likely_catalog(&self) -> CatalogEpoch {
+        self.0.oracle.likely_catalog()
     }
 
     pub fn router(&self) -> &Router {

@@ -57,10 +57,13 @@ mod statement;
 mod survey;
 mod traffic;
 mod transaction;
+mod txn;
 mod views;
 mod watches;
 
-pub use blind::{AddedRows, Blind, BlindCommit, BlindError, Group, Rank, Timeouts, Upserts};
+pub use blind::{
+    AddedRows, Blind, BlindCommit, BlindError, Group, Rank, Speculation, Timeouts, Upserts,
+};
 pub use cancel::CancelFlag;
 pub use change_log::{change_log_number, change_log_piece};
 pub use commit_queue::CommitQueue;
@@ -90,4 +93,5 @@ pub use snapshot::Isolation;
 pub use statement::Statement;
 pub use traffic::Traffic;
 pub use transaction::Transaction;
+pub use txn::{Txn, TxnKind};
 pub use views::ReadView;

@@ -47,11 +47,6 @@ impl Reader {
         self.snapshot.current()
     }
 
-    /// Whether its transaction is speculative, so that it can read nothing.
-    pub fn is_speculative(&self) -> bool {
-        !self.snapshot.is_readable
-    }
-
     /// Whether its statement is [running early](crate::Transaction::run_early), and so may be run again.
     pub fn is_early(&self) -> bool {
         !self.snapshot.is_proven()

@@ -51,9 +51,7 @@ pub struct Snapshot {
     pub takes_rows: bool,
     /// Where its reads are noted a second time, for [`LockingReads`](crate::LockingReads).
     pub statement_read_set: Option<Rc<SharedCell<ColumnReadSet>>>,
-    /// A speculative transaction has no timestamp to read at.
-    pub is_readable: bool,
-    /// Nor has a statement that is running early.
+    /// Alive while its statement is running early, and so has no timestamp to read at.
     pub unproven: Weak<Unproven>,
     pub early_row: Option<Rc<EarlyRow>>,
 }
@@ -73,7 +71,6 @@ impl Snapshot {
             opening: None,
             takes_rows: false,
             statement_read_set: None,
-            is_readable: true,
             unproven: Weak::new(),
             early_row: None,
         }
@@ -114,7 +111,7 @@ impl Snapshot {
     }
 
     pub fn check_readable(&self) -> Result<(), TxnError> {
-        match self.is_readable && self.is_proven() {
+        match self.is_proven() {
             true => Ok(()),
             false => Err(TxnError::Interrupted(Interruption::NeedsSnapshot)),
         }

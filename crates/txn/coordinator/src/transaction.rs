@@ -34,7 +34,7 @@ use crate::shard_progress::ShardProgress;
 use crate::snapshot::Snapshot;
 use crate::traffic::{Meter, Traffic};
 use crate::views::OpenViews;
-use crate::{Blind, Interruption, Isolation, OwnWrites, Pages, Reader, Scan, Statement, TxnError};
+use crate::{Interruption, Isolation, OwnWrites, Pages, Reader, Scan, Statement, TxnError};
 
 /// A shard logs a span of keys for each table in which a large transaction has rows or locks.
 const MAX_WRITTEN_TABLES: usize = 16_384;
@@ -75,8 +75,6 @@ pub struct Transaction {
     pub(crate) progress: ShardProgress,
     /// The slots of the shard that last refused one of its writes.
     pub(crate) refused_at: Option<SlotRange>,
-    /// While it is speculative, its changes are only gathered here.
-    pub(crate) gathered: Option<Blind>,
     pub(crate) log: ChangeLog,
     pub(crate) meter: Meter,
     pub(crate) has_changed_rows: bool,
@@ -118,7 +116,6 @@ impl Transaction {
             terms: Terms::default(),
             progress: ShardProgress::default(),
             refused_at: None,
-            gathered: None,
             log: ChangeLog::default(),
             meter: Meter::default(),
             has_changed_rows: false,
@@ -174,7 +171,7 @@ impl Transaction {
     }
 
     pub(crate) fn may_wait(&self) -> bool {
-        !self.is_speculative() && self.snapshot.is_proven()
+        self.snapshot.is_proven()
     }
 
     pub fn set_lock_timeout(&mut self, timeout: Option<Duration>) {
@@ -270,9 +267,6 @@ impl Transaction {
         mut changes: Vec<(Key, Change)>,
     ) -> Result<Vec<Written>, TxnError> {
         self.check_settled()?;
-        if let Some(blind) = &mut self.gathered {
-            return blind.gather(changes);
-        }
         if !self.snapshot.is_proven() && changes.len() > MAX_EARLY_CHANGES {
             return Err(TxnError::Interrupted(Interruption::NeedsSnapshot));
         }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use base::effort::memory::growth_of;
 use catalog::{Gate, Namespace};
 use catalog_store::{Admission, Draft};
-use coordinator::{CatalogEpoch, Transaction};
+use coordinator::{CatalogEpoch, Transaction, Txn};
 use parser::ast::Statement;
 use planner::{Plan, plan};
 use types::time::Style;
@@ -30,7 +30,7 @@ impl Engine {
     pub(crate) async fn plan_for(
         &self,
         invocation: Invocation<'_>,
-        txn: &Transaction,
+        txn: &dyn Txn,
     ) -> Result<(Rc<Plan>, Arc<[Value]>), Failure> {
         let plan = self
             .plan(invocation.prepared, invocation.session_state, txn)
@@ -100,7 +100,7 @@ impl Engine {
         &self,
         prepared: &Prepared,
         session_state: &SessionState,
-        txn: &Transaction,
+        txn: &dyn Txn,
     ) -> Result<Rc<Plan>, Failure> {
         let epoch = session_state.draft.borrow().shared_epoch(txn);
         if let Some(plan) = epoch.and_then(|epoch| {
@@ -135,7 +135,7 @@ impl Engine {
         &self,
         described: &Rc<Description>,
         session_state: &SessionState,
-        txn: &Transaction,
+        txn: &dyn Txn,
     ) -> Result<(), Failure> {
         let (catalogs, draft) = (
             &self.executor.catalogs,
@@ -153,7 +153,7 @@ impl Engine {
     async fn plan_apart(
         &self,
         invocation: Invocation<'_>,
-        txn: &Transaction,
+        txn: &dyn Txn,
     ) -> Result<(Rc<Plan>, Arc<[Value]>), Failure> {
         match invocation.origin {
             Origin::Nowhere => {
@@ -180,7 +180,7 @@ impl Engine {
         &self,
         invocation: Invocation<'_>,
         described: &Description,
-        txn: &Transaction,
+        txn: &dyn Txn,
     ) -> Result<Rc<Plan>, Failure> {
         let declared: Vec<_> = described.parameters.iter().copied().map(Some).collect();
         let mut names = self.executor.names(invocation.session_state, txn).await?;
@@ -202,12 +202,12 @@ fn plan_afresh(
     prepared: &Prepared,
     declared: &[Option<Type>],
     names: &Namespace,
-    txn: &Transaction,
+    txn: &dyn Txn,
 ) -> Result<Rc<Plan>, Failure> {
     let bound = binder::bind(prepared.statement(), names, declared, prepared.inference)?;
     let mut plan = plan(bound, &names.catalog)?;
     // A keeper's plans are shared with nobody.
-    if gates_met(&plan).any(|it| it.keeper != txn.id() || !txn.has_changed_catalog()) {
+    if gates_met(&plan).any(|it| !txn.is_named(it.keeper) || !txn.has_changed_catalog()) {
         Rc::make_mut(&mut plan.description).is_beside_a_migration = true;
     }
     Ok(Rc::new(plan))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use catalog::{Catalog, Oid};
 use change_log::{EventOrder, StatementLog};
-use coordinator::{Reader, Statement, Transaction, WriteBasis};
+use coordinator::{Interruption, Reader, Statement, Transaction, Txn, TxnError, WriteBasis};
 use planner::PlanContext;
 use resources::{Budget, Share};
 use tokio::sync::{Mutex, MutexGuard};
@@ -36,7 +36,7 @@ pub struct Context<'a> {
     pub run: &'a Run,
     /// Lookups run side by side, and may each need it. A guard is held only for one call of the
     /// transaction, and never while rows are pulled or expressions evaluated.
-    txn: Mutex<&'a mut Transaction>,
+    txn: Mutex<&'a mut dyn Txn>,
     pub(super) gatherer: Gatherer,
 }
 
@@ -46,8 +46,8 @@ pub struct Run {
     pub plan_context: Rc<PlanContext>,
     /// As it began with them.
     pub parameters: Parameters,
-    /// Shows its snapshot, and what its transaction had written before it began.
-    pub reader: Reader,
+    /// Shows its snapshot, and what its transaction had written before it began. A speculation has none.
+    pub reader: Option<Reader>,
     /// If that reader is a calling statement's, the shifts that do not show in it.
     pub(super) callers_shifts: Vec<Weak<super::write::Shift>>,
     pub(super) write_basis: WriteBasis,
@@ -63,7 +63,7 @@ pub struct Run {
     /// Present at the default level, if it takes explicit locks.
     pub(super) locking: Option<Box<Locking>>,
     pub(super) kept: Kept,
-    _plan_in_use: coordinator::PlanInUse,
+    _plan_in_use: Option<coordinator::PlanInUse>,
     pub(super) triggers: RefCell<super::trigger::TriggerQueue>,
     /// Keeps from its reader what its routines and triggers write, from when it starts.
     view: std::cell::OnceCell<Option<coordinator::ReadView>>,
@@ -77,26 +77,27 @@ pub struct Run {
 }
 
 impl Run {
-    pub fn new(plan: &Permitted, parameters: &Parameters, txn: &Transaction) -> Self {
+    pub fn new(plan: &Permitted, parameters: &Parameters, txn: &dyn Txn) -> Self {
         Self::around(&plan.plan_context, parameters, txn)
     }
 
     /// For the work that definitions call for, which no role has worded: constraints and their
     /// actions, deferred triggers and rewrites. No plan's context can be given, since those are shared.
-    pub(super) fn for_upkeep(plan_context: PlanContext, txn: &Transaction) -> Self {
+    pub(super) fn for_upkeep(plan_context: PlanContext, txn: &dyn Txn) -> Self {
         Self::around(&plan_context.into(), &Parameters::default(), txn)
     }
 
-    fn around(plan_context: &Rc<PlanContext>, parameters: &Parameters, txn: &Transaction) -> Self {
+    fn around(plan_context: &Rc<PlanContext>, parameters: &Parameters, txn: &dyn Txn) -> Self {
+        let live = txn.as_live();
         Self {
-            write_basis: write_basis_for(plan_context, txn),
-            statement: txn
-                .statement()
+            write_basis: write_basis_for(plan_context, live),
+            statement: live
+                .and_then(Transaction::statement)
                 .as_ref()
                 .map(Rc::downgrade)
                 .unwrap_or_default(),
             catalog: plan_context.catalog.clone(),
-            reader: txn.reader().taking_rows(plan_context.takes_rows),
+            reader: live.map(|txn| txn.reader().taking_rows(plan_context.takes_rows)),
             plan_context: plan_context.clone(),
             parameters: parameters.clone(),
             callers_shifts: Vec::new(),
@@ -104,9 +105,9 @@ impl Run {
             opener: None,
             calling_role: Cell::default(),
             fetcher: Default::default(),
-            locking: Locking::of(plan_context, txn),
+            locking: live.and_then(|txn| Locking::of(plan_context, txn)),
             kept: Kept::default(),
-            _plan_in_use: txn.use_plan(),
+            _plan_in_use: live.map(Transaction::use_plan),
             triggers: RefCell::default(),
             view: Default::default(),
             transition_tables: None,
@@ -117,10 +118,21 @@ impl Run {
         }
     }
 
-    pub(super) fn keep_view(&self, txn: &mut Transaction) -> Option<coordinator::ReadView> {
+    /// For work that reads. In a speculation this fails, so that the statement is run again in earnest.
+    pub fn reader(&self) -> Result<&Reader, TxnError> {
+        (self.reader.as_ref()).ok_or(TxnError::Interrupted(Interruption::NeedsSnapshot))
+    }
+
+    /// Whether its changes are only gathered, and it can read nothing.
+    pub(super) fn is_speculative(&self) -> bool {
+        self.reader.is_none()
+    }
+
+    pub(super) fn keep_view(&self, txn: &mut dyn Txn) -> Option<coordinator::ReadView> {
+        let (txn, reader) = (txn.as_live_mut()?, self.reader.as_ref()?);
         match self.plan_context.reentry.lends_snapshot {
-            true => txn.keep_whole_view(&self.reader),
-            false => txn.keep_view(&self.reader, &self.plan_context.read),
+            true => txn.keep_whole_view(reader),
+            false => txn.keep_view(reader, &self.plan_context.read),
         }
     }
 
@@ -134,7 +146,7 @@ impl<'a> Context<'a> {
         executor: &'a Executor,
         session_state: &'a SessionState,
         run: &'a Run,
-        txn: &'a mut Transaction,
+        txn: &'a mut dyn Txn,
     ) -> Self {
         if run.plan_context.reentry.happens {
             run.view.get_or_init(|| {
@@ -152,7 +164,7 @@ impl<'a> Context<'a> {
     }
 
     /// The transaction, to write or lock with.
-    pub async fn txn(&self) -> MutexGuard<'_, &'a mut Transaction> {
+    pub async fn txn(&self) -> MutexGuard<'_, &'a mut dyn Txn> {
         self.txn.lock().await
     }
 
@@ -189,7 +201,8 @@ impl<'a> Context<'a> {
             session_state: self.session_state,
             catalog: &self.run.catalog,
             definer: self.run.definer,
-            reader: Some(&self.run.reader),
+            reader: self.run.reader.as_ref(),
+            is_speculative: self.run.is_speculative(),
             catalog_reads: Some(&self.run.kept.catalog_reads),
         }
     }

@@ -11,7 +11,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use coordinator::{Awaited, Opening, ReadView, Transaction, TxnError};
+use coordinator::{Awaited, Opening, ReadView, Txn, TxnError};
 use planner::{Node, Operator, Plan};
 use resources::Share;
 use resources::spill::Sorter;
@@ -75,7 +75,7 @@ impl Unfetched {
         &mut self,
         executor: &Executor,
         wanted: u64,
-        (session_state, txn): (&SessionState, Option<&mut Transaction>),
+        (session_state, txn): (&SessionState, Option<&mut dyn Txn>),
         sink: &mut impl RowSink,
     ) -> Result<u64, Failure> {
         let txn = || txn.expect("only held rows outlast their transaction");
@@ -158,7 +158,7 @@ impl Reading {
     /// Keeps from it all commits after the present. Otherwise its first fetch must follow at once.
     pub async fn date_now(&self) -> Result<(), TxnError> {
         match &self.opening {
-            Some(opening) => opening.date_now(&self.run.reader).await,
+            Some(opening) => opening.date_now(self.run.reader()?).await,
             None => Ok(()),
         }
     }
@@ -223,9 +223,9 @@ impl Executor {
     pub async fn start_reading(
         &self,
         (plan, query): (&Plan, &Node),
-        new_run: impl Fn(&Transaction) -> Run,
+        new_run: impl Fn(&dyn Txn) -> Run,
         session_state: &SessionState,
-        txn: &mut Transaction,
+        txn: &mut dyn Txn,
     ) -> Result<Reading, Failure> {
         let read_whole = self
             .lock_when_opened((plan, query), &new_run, session_state, txn)
@@ -270,7 +270,7 @@ impl Executor {
             opening,
         }: &mut Reading,
         wanted: u64,
-        (session_state, txn): (&SessionState, &mut Transaction),
+        (session_state, txn): (&SessionState, &mut dyn Txn),
         sink: &mut impl RowSink,
     ) -> Result<u64, Failure> {
         run.fetcher.check(&session_state.variables)?;
@@ -297,7 +297,7 @@ impl Executor {
             let plan = &run.plan_context;
             let only_locks = plan.read.is_empty() && !plan.reentry.lends_snapshot;
             let has_read_all = only_locks || rows.stream.has_ended();
-            opening.end_fetch(&run.reader, has_read_all).await?;
+            opening.end_fetch(run.reader()?, has_read_all).await?;
         }
         cx.hold(&mut rows.share, rows.ahead_bytes + rows.streams_bytes.get())?;
         run.send_notices(sink);
@@ -314,7 +314,7 @@ impl Executor {
         &self,
         mut reading: Reading,
         session_state: &SessionState,
-        txn: &mut Transaction,
+        txn: &mut dyn Txn,
     ) -> Result<Held, Failure> {
         let (cx, rows) = (
             Context::new(self, session_state, &reading.run, txn),
@@ -347,7 +347,7 @@ impl Executor {
             run, rows, view, ..
         }: &mut Reading,
         session_state: &SessionState,
-        txn: &mut Transaction,
+        txn: &mut dyn Txn,
     ) -> Result<(), Failure> {
         let cx = Context::new(self, session_state, run, txn);
         while let Some(more) = rows.stream.next(&cx).await? {
@@ -406,7 +406,7 @@ fn opening_of(query: &Node, run: &mut Run) -> Option<Rc<Opening>> {
         let keys = named_keys(query, &run.parameters).filter(|_| plan.subqueries.is_empty());
         keys.unwrap_or_else(|| Awaited::Tables(plan.read.clone()))
     };
-    run.reader.open_cursor(awaited)
+    run.reader.as_mut()?.open_cursor(awaited)
 }
 
 /// Those of a query that reads one table, by keys that its parameters give.

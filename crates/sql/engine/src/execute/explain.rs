@@ -43,7 +43,8 @@ impl Context<'_> {
 
     /// Notes that a node asks the shards that hold these slots. `None` stands for all slots.
     pub(super) fn note_shards(&self, node: usize, slots: impl Iterator<Item = Option<Slot>>) {
-        let shards = slots.flat_map(|slot| self.run.reader.shards(slot));
+        let shards =
+            slots.flat_map(|slot| self.run.reader.iter().flat_map(move |it| it.shards(slot)));
         self.note_activity(node, |activity| activity.shards.extend(shards));
     }
 }

@@ -125,7 +125,7 @@ impl Context<'_> {
     }
 
     async fn get_now(&self, keys: &[Key], usage: Use) -> Result<Vec<Option<Bytes>>, Failure> {
-        let reader = self.fenced(&self.run.reader, usage.purpose);
+        let reader = self.fenced(self.run.reader()?, usage.purpose);
         Ok(reader.get_columns(keys, usage.columns).await?)
     }
 

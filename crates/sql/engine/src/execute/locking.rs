@@ -51,7 +51,9 @@ impl Context<'_> {
     }
 
     pub(super) fn fence_later_reads(&self) {
-        (self.run.locking.as_ref()).inspect(|it| it.reads.note_lock(&self.run.reader));
+        if let (Some(locking), Some(reader)) = (&self.run.locking, &self.run.reader) {
+            locking.reads.note_lock(reader);
+        }
     }
 
     pub(super) fn note_untold_session_lock(&self, key: &Key, mode: Mode) {
@@ -66,6 +68,7 @@ impl Context<'_> {
         mut outcome: Result<T, Failure>,
     ) -> Result<T, Failure> {
         if tells_of_reads(&outcome)
+            && !self.run.is_speculative()
             && (!self.run.plan_context.partitioned.is_empty() || self.lends_locking_reads())
             && let Err(failure) = Box::pin(self.check_partitions()).await
         {
@@ -96,7 +99,7 @@ impl Context<'_> {
             );
         }
         for (table, purpose) in read {
-            let reader = self.fenced(&self.run.reader, purpose);
+            let reader = self.fenced(self.run.reader()?, purpose);
             let Some(later) = reader.in_epoch_of_fence().await? else {
                 continue;
             };
@@ -120,14 +123,17 @@ impl Context<'_> {
         let (labels, failure) = (&self.run.plan_context.labels, outcome.as_ref().err());
         let minds_labels =
             labels.are_listed || failure.is_some_and(|it| labels.may_explain(&it.error));
-        if (minds_labels || !self.run.kept.catalog_reads.is_empty()) && tells_of_reads(&outcome) {
+        if (minds_labels || !self.run.kept.catalog_reads.is_empty())
+            && !self.run.is_speculative()
+            && tells_of_reads(&outcome)
+        {
             Box::pin(self.check_definitions(minds_labels)).await?;
         }
         outcome
     }
 
     async fn check_definitions(&self, minds_labels: bool) -> Result<(), Failure> {
-        let reader = self.fenced(&self.run.reader, Purpose::Read);
+        let reader = self.fenced(self.run.reader()?, Purpose::Read);
         let Some(later) = reader.in_later_epoch_of_fence().await? else {
             return Ok(());
         };
@@ -152,7 +158,7 @@ impl Context<'_> {
     ) -> Result<T, Failure> {
         if tells_of_reads(&outcome)
             && locking.has_own_lock.get()
-            && let Err(error) = locking.reads.check(&self.run.reader).await
+            && let Err(error) = locking.reads.check(self.run.reader()?).await
         {
             outcome = Err(error.into());
         }

@@ -31,7 +31,7 @@ use std::cell::Cell;
 
 use base::Host;
 use catalog_store::{Catalogs, Occupancy};
-use coordinator::{Coordinator, Transaction};
+use coordinator::{Coordinator, Transaction, Txn};
 use types::SqlError;
 
 pub use context::{Context, Parameters, Row, Run};
@@ -77,7 +77,7 @@ impl Executor {
         statement: &Statement,
         Admitted { plan, parameters }: &Admitted,
         session_state: &SessionState,
-        txn: &mut Transaction,
+        txn: &mut dyn Txn,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
         if let Some(columns) = &plan.description.columns {
@@ -85,13 +85,15 @@ impl Executor {
         }
         // What is rare is boxed, so that its size is not paid by every other statement's future.
         match (&plan.root, statement) {
-            (Root::Utility, _) => Box::pin(self.utility(statement, session_state, txn, sink)).await,
+            (Root::Utility, _) => {
+                Box::pin(self.utility(statement, session_state, txn.live_mut()?, sink)).await
+            }
             (Root::Explain(subject), Statement::Explain(options)) => {
                 Box::pin(self.explain(
                     (plan, subject),
                     options,
                     (parameters, session_state),
-                    txn,
+                    txn.live_mut()?,
                     sink,
                 ))
                 .await
@@ -100,14 +102,14 @@ impl Executor {
                 Box::pin(self.call(plan, parameters, session_state, txn, sink)).await
             }
             (Root::Query(_), Statement::Select(_))
-                if txn.is_speculative()
+                if txn.write_set().is_some()
                     && let Some(picks) = &plan.picks =>
             {
                 let run = Run::new(plan, parameters, txn);
                 Box::pin(Context::new(self, session_state, &run, txn).run_picks(picks, sink)).await
             }
             (Root::Query(_), Statement::Select(_))
-                if txn.is_speculative()
+                if txn.write_set().is_some()
                     && let Some(call) = &plan.lone_call =>
             {
                 let run = Run::new(plan, parameters, txn);
@@ -155,7 +157,7 @@ impl Executor {
     pub async fn names(
         &self,
         session_state: &SessionState,
-        txn: &Transaction,
+        txn: &dyn Txn,
     ) -> Result<Namespace, Failure> {
         let draft = session_state.draft.borrow().clone();
         Ok(session_state.names_in(

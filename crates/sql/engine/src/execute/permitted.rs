@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::rc::Rc;
 
 use catalog_store::Admission;
-use coordinator::Transaction;
+use coordinator::Txn;
 use planner::{Plan, Root};
 use types::SqlError;
 
@@ -73,7 +73,7 @@ impl Executor {
         &self,
         plan: Rc<Plan>,
         session_state: &SessionState,
-        txn: &Transaction,
+        txn: &dyn Txn,
     ) -> Result<Permitted, Failure> {
         (session_state.authorize(&plan.permit, Planned::Earlier, &self.catalogs, txn)).await?;
         plan.permit.check(plan.permit.catalog())?;
@@ -86,7 +86,7 @@ impl Executor {
         &self,
         plan: Rc<Plan>,
         session_state: &SessionState,
-        txn: &mut Transaction,
+        txn: &mut dyn Txn,
     ) -> Result<Option<Permitted>, Failure> {
         self.admit_in_routine(plan, true, session_state, txn).await
     }
@@ -97,10 +97,11 @@ impl Executor {
         plan: Rc<Plan>,
         may_replan: bool,
         session_state: &SessionState,
-        txn: &mut Transaction,
+        txn: &mut dyn Txn,
     ) -> Result<Option<Permitted>, Failure> {
         let (catalogs, draft) = (&self.catalogs, &session_state.draft);
-        if session_state.must_hold_to_fence(&plan, txn)
+        if let Some(txn) = txn.as_live_mut()
+            && session_state.must_hold_to_fence(&plan, txn)
             && Box::pin(session_state.hold_to_fence(Some(&plan), may_replan, catalogs, txn)).await?
                 == Admission::PlanAgain
         {
@@ -131,9 +132,13 @@ impl Executor {
                 draft.borrow_mut().note_permit(&permit);
             }
         }
-        let intent = session_state.intent(session_state.is_in_block, txn);
-        catalogs.note_holder(draft, txn, intent);
+        // A speculation commits only in its own epoch, or is run again unseen. No change need wait for it.
+        if let Some(txn) = txn.as_live() {
+            let intent = session_state.intent(session_state.is_in_block, txn);
+            catalogs.note_holder(draft, txn, intent);
+        }
         if self.renewals.hold_up(&plan) {
+            let txn = txn.live_mut()?;
             let admission =
                 Box::pin(self.admit_after_renewal((&plan, path), session_state, txn)).await?;
             return Ok(
@@ -145,8 +150,13 @@ impl Executor {
         {
             return Ok(Some(Permitted::noted(plan, session_state)));
         }
-        let admission =
-            Box::pin(catalogs.admit(session_state.database_oid, (&plan, path), draft, txn)).await?;
+        let admission = Box::pin(catalogs.admit(
+            session_state.database_oid,
+            (&plan, path),
+            draft,
+            txn.live_mut()?,
+        ))
+        .await?;
         Ok((admission == Admission::Granted).then(|| Permitted::noted(plan, session_state)))
     }
 }

@@ -5,16 +5,18 @@
 
 use std::rc::Rc;
 
-use coordinator::{Found, Isolation, Search, Statement, Transaction, WriteBasis};
+use coordinator::{Found, Isolation, Search, Statement, Transaction, Txn, TxnError, WriteBasis};
 use planner::{Basis, Node, Operator, Plan, PlanContext};
 
 use super::{Context, Executor, Run, Stream};
 use crate::{Failure, SessionState};
 
 /// Which versions the writes of a run start from, if its transaction is at READ COMMITTED.
-pub(super) fn write_basis_for(plan_context: &PlanContext, txn: &Transaction) -> WriteBasis {
+pub(super) fn write_basis_for(plan_context: &PlanContext, txn: Option<&Transaction>) -> WriteBasis {
     let keeps_to_snapshot = plan_context.basis == Basis::Snapshot
-        || txn.statement().is_some_and(|it| it.keeps_to_snapshot());
+        || txn
+            .and_then(Transaction::statement)
+            .is_some_and(|it| it.keeps_to_snapshot());
     match keeps_to_snapshot && !base::planted!("show-part-of-a-commit") {
         true => WriteBasis::Snapshot,
         false => WriteBasis::Newest,
@@ -22,7 +24,7 @@ pub(super) fn write_basis_for(plan_context: &PlanContext, txn: &Transaction) -> 
 }
 
 /// Whether a cursor of this query takes all of its locks as it is opened.
-pub(super) fn locks_when_opened(plan_context: &PlanContext, txn: &Transaction) -> bool {
+pub(super) fn locks_when_opened(plan_context: &PlanContext, txn: &dyn Txn) -> bool {
     plan_context.basis != Basis::OneKey
         && plan_context.waits_for_rows
         && txn.isolation() == Isolation::ReadCommitted
@@ -35,15 +37,15 @@ impl Executor {
     pub(super) async fn lock_when_opened<'q>(
         &self,
         (plan, mut query): (&Plan, &'q Node),
-        new_run: &impl Fn(&Transaction) -> Run,
+        new_run: &impl Fn(&dyn Txn) -> Run,
         session_state: &SessionState,
-        txn: &mut Transaction,
+        txn: &mut dyn Txn,
     ) -> Result<Option<&'q Node>, Failure> {
         let plan_context = &plan.plan_context;
         if plan_context.has_writes() || !locks_when_opened(plan_context, txn) {
             return Ok(plan_context.has_writes().then_some(query));
         }
-        txn.statement().inspect(|it| it.keep_to_snapshot());
+        txn.live()?.statement().inspect(|it| it.keep_to_snapshot());
         // What is computed from the rows is computed once, when they are fetched.
         while let Operator::Project(project) = &query.operator
             && plan_context
@@ -69,12 +71,12 @@ impl Executor {
 }
 
 impl Context<'_> {
-    pub(super) fn found<'f>(&'f self, search: Option<&'f Search>) -> Found<'f> {
-        Found {
-            by: &self.run.reader,
+    pub(super) fn found<'f>(&'f self, search: Option<&'f Search>) -> Result<Found<'f>, TxnError> {
+        Ok(Found {
+            by: self.run.reader()?,
             write_basis: self.run.write_basis,
             search,
-        }
+        })
     }
 
     /// Present at READ COMMITTED, until a cursor has been opened.

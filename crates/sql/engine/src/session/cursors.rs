@@ -8,7 +8,7 @@ use std::sync::Arc;
 use base::TableId;
 use catalog::Catalog;
 use catalog_store::Draft;
-use coordinator::Transaction;
+use coordinator::{Transaction, Txn};
 use pg_catalog::OpenCursor;
 use planner::Root;
 use types::{SqlError, SqlState, Value};
@@ -164,11 +164,12 @@ impl Cursor {
         &self,
         executor: &Executor,
         (to_pass, to_take): (u64, u64),
-        (session_state, mut txn): (&SessionState, Option<&mut Transaction>),
+        (session_state, txn): (&SessionState, Option<&mut Transaction>),
         sink: &mut impl RowSink,
     ) -> Result<u64, Failure> {
         let mut rows = self.take_rows()?;
         sink.columns(&self.columns);
+        let mut txn = txn.map(|it| it as &mut dyn Txn);
         let within = (session_state, txn.as_deref_mut());
         let passed = rows.fetch(executor, to_pass, within, &mut Nowhere).await?;
         let taken = (rows.fetch(executor, to_take, (session_state, txn), sink)).await?;
@@ -254,7 +255,7 @@ impl ClientStatement<'_> {
         };
         let (executor, session_state) = (self.engine.executor(), self.invocation.session_state);
         let style = session_state.variables.style_name();
-        let new_run = |txn: &Transaction| Run::new(plan, parameters, txn);
+        let new_run = |txn: &dyn Txn| Run::new(plan, parameters, txn);
         let reading =
             (executor.start_reading((plan, query), new_run, session_state, self.txn)).await?;
         let is_held = declare.is_some_and(|declare| declare.is_held);
@@ -334,7 +335,7 @@ impl Session {
                              admitted: &Admitted,
                              sink: &mut Holdback<'_, K>| {
             let (cursor, catalog) = it.open(admitted, None, FirstFetch::AtOnce).await?;
-            let within = (it.invocation.session_state, Some(&mut *it.txn));
+            let within = (it.invocation.session_state, it.txn.as_live_mut());
             let fetching = cursor.read(it.engine.executor(), (0, wanted), within, sink);
             let count = fetching.await?;
             Ok((cursor, catalog, count))

@@ -1,6 +1,6 @@
 //! Runs a transaction blind when it can, on the bet that it arrives whole and succeeds.
 //!
-//! While its statements only write rows that they name, they run in a speculative transaction, which
+//! While its statements only write rows that they name, they run in a [`Speculation`], which
 //! answers each write as if it had found its row. COMMIT then sends them all. Until that succeeds the
 //! answers are *provisional*: the connection must show the client none of them, and if anything
 //! else comes first, or goes wrong, it must rewind and run the same statements again.
@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use base::{Instant, Timestamp};
 use bytes::Bytes;
-use coordinator::{Blind, BlindError, CatalogEpoch, Timeouts, Transaction, TxnError};
+use coordinator::{Blind, BlindError, CatalogEpoch, Speculation, Timeouts, TxnError};
 use futures_lite::future::zip;
 use parser::ast::IsolationLevel;
 use planner::Plan;
@@ -39,7 +39,7 @@ pub enum SpeculationState {
     Open,
     /// The same, but it has been tried blind this many times.
     Reopened(u32),
-    Speculating(Box<Speculation>),
+    Speculating(Box<Bet>),
     /// The bet is lost.
     Lost {
         /// What to do after rewinding.
@@ -52,8 +52,9 @@ pub enum SpeculationState {
     Ordinary,
 }
 
-pub struct Speculation {
-    transaction: Transaction,
+/// A transaction that is being run on the bet that it arrives whole and succeeds.
+pub struct Bet {
+    speculation: Speculation,
     answers: Vec<Answer>,
     /// How many times it has been tried blind before.
     retries: u32,
@@ -85,7 +86,7 @@ impl SpeculationState {
     /// The epoch that the gathered changes were planned for, which their commit will confirm.
     pub fn catalog_epoch(&self) -> Option<CatalogEpoch> {
         match self {
-            Self::Speculating(it) => it.transaction.gathered().map(Blind::catalog_epoch),
+            Self::Speculating(it) => Some(it.speculation.write_set.catalog_epoch()),
             _ => None,
         }
     }
@@ -112,7 +113,7 @@ impl SpeculationState {
     }
 
     /// Makes the bet, unless an earlier statement has.
-    fn begin(&mut self, engine: &Engine, invocation: Invocation<'_>) -> &mut Speculation {
+    fn begin(&mut self, engine: &Engine, invocation: Invocation<'_>) -> &mut Bet {
         if let Self::Open | Self::Reopened(_) = self {
             let retries = if let Self::Reopened(it) = self {
                 *it
@@ -121,15 +122,17 @@ impl SpeculationState {
             };
             let track_record = &invocation.prepared.track_record;
             (invocation.session_state.clearance.borrow_mut()).start(engine.host().now());
-            *self = Self::Speculating(Box::new(Speculation {
-                transaction: engine.coordinator().speculate(track_record.upserts()),
+            let epoch = engine.coordinator().likely_catalog();
+            let write_set = Blind::new(epoch, track_record.upserts(), engine.host().limits());
+            *self = Self::Speculating(Box::new(Bet {
+                speculation: write_set.into(),
                 answers: Vec::with_capacity(4),
                 retries,
                 track_record: track_record.clone(),
             }));
         }
         match self {
-            Self::Speculating(speculation) => speculation,
+            Self::Speculating(bet) => bet,
             _ => unreachable!("a transaction that has left the fast path never returns to it"),
         }
     }
@@ -141,15 +144,14 @@ impl SpeculationState {
         (invocation, plan): (Invocation<'_>, Rc<Plan>),
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
-        let speculation = self.begin(engine, invocation);
-        let transaction = &mut speculation.transaction;
+        let bet = self.begin(engine, invocation);
         let activity = &invocation.session_state.activity;
         sink.withhold();
         invocation.session_state.has_read_clock.set(false);
         (invocation.session_state.blind_draws.borrow_mut())
             .expect(&invocation.prepared.track_record.forecast);
-        let outcome = Box::pin(engine.execute(invocation, transaction, sink)).await;
-        let rounds = transaction.gathered().map_or(0, Blind::rounds);
+        let outcome = Box::pin(engine.speculate(invocation, &mut bet.speculation, sink)).await;
+        let rounds = bet.speculation.write_set.rounds();
         if plan.fitness.calls_routines {
             invocation.prepared.track_record.note_routine(
                 outcome.is_ok() && rounds > 0 && !invocation.session_state.has_read_clock.get(),
@@ -165,7 +167,7 @@ impl SpeculationState {
             activity.leave_fast_path(planner::READS_THE_CLOCK);
             return Err(Failure::needs_snapshot());
         }
-        speculation.answers.push(Answer { plan, tag, rounds });
+        bet.answers.push(Answer { plan, tag, rounds });
         Ok(tag)
     }
 
@@ -187,18 +189,19 @@ impl SpeculationState {
         timeouts: Timeouts,
         echoes: &mut Option<Vec<Bytes>>,
     ) -> Result<Option<Timestamp>, Failure> {
-        let Self::Speculating(mut speculation) = mem::take(self) else {
+        let Self::Speculating(bet) = mem::take(self) else {
             return Ok(None);
         };
-        backdate_as_a_snapshot_would(&mut speculation.transaction, session_state);
+        let mut write_set = bet.speculation.write_set;
+        backdate_as_a_snapshot_would(&mut write_set, session_state);
         session_state.draft.take();
-        let (answers, retries) = (&speculation.answers, speculation.retries);
+        let (answers, retries) = (&bet.answers, bet.retries);
         let has_timeout = timeouts.at_most.is_some();
         let began = has_timeout.then(|| engine.host().now());
-        let outcome = match speculation.transaction.into_gathered() {
-            Some(blind) => engine.coordinator().commit_blind(blind, timeouts).await,
+        let outcome = match write_set.rounds() {
             // Only a commit would confirm the schema.
-            None => Err(BlindError::Mispredicted),
+            0 => Err(BlindError::Mispredicted),
+            _ => engine.coordinator().commit_blind(write_set, timeouts).await,
         };
         let has_drawn = !session_state.blind_draws.borrow().is_empty();
         if has_drawn && matches!(outcome, Ok(_) | Err(BlindError::OutcomeUnknown(_))) {
@@ -230,13 +233,7 @@ impl SpeculationState {
             }
             Err(error) => {
                 let retries = (!has_timeout).then_some(retries);
-                Self::after(
-                    error,
-                    answers,
-                    &speculation.track_record,
-                    retries,
-                    has_drawn,
-                )
+                Self::after(error, answers, &bet.track_record, retries, has_drawn)
             }
         };
         *self = Self::Lost {
@@ -295,16 +292,14 @@ pub(super) fn must_backdate_all(blind: &Blind, level: Option<IsolationLevel>) ->
         || level == Some(IsolationLevel::RepeatableRead) && blind.takes_a_turn()
 }
 
-fn backdate_as_a_snapshot_would(transaction: &mut Transaction, session_state: &SessionState) {
+fn backdate_as_a_snapshot_would(write_set: &mut Blind, session_state: &SessionState) {
     let variables = &session_state.variables;
     let serializable = Some(variables.isolation()).filter(|it| *it == IsolationLevel::Serializable);
     let level = variables.named_isolation().or(serializable);
     if let Some(since) = session_state.blind_draws.borrow().since()
-        && transaction
-            .gathered()
-            .is_some_and(|it| must_backdate_all(it, level))
+        && must_backdate_all(write_set, level)
     {
-        transaction.backdate(since);
+        write_set.backdate(since);
     }
 }
 

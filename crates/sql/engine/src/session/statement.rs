@@ -8,7 +8,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use coordinator::Transaction;
+use coordinator::{Speculation, Transaction, Txn};
 use parser::ast::Statement;
 use parser::ast::definition::{Command, Definition};
 use planner::{Plan, Root};
@@ -25,7 +25,7 @@ use crate::{CommandTag, Engine, Failure, Invocation, Loader, Origin, Prepared, R
 pub(super) struct ClientStatement<'a> {
     pub engine: &'a Engine,
     pub invocation: Invocation<'a>,
-    pub txn: &'a mut Transaction,
+    pub txn: &'a mut dyn Txn,
     /// The session's bet on the schema, which the snapshot of an early run must confirm. `None` in a
     /// speculative transaction, whose commit confirms it.
     guess: Option<&'a mut Guess>,
@@ -40,7 +40,7 @@ impl Runnable for ClientStatement<'_> {
         Some(self.invocation.prepared.statement())
     }
 
-    fn transaction(&mut self) -> &mut Transaction {
+    fn transaction(&mut self) -> &mut dyn Txn {
         self.txn
     }
 
@@ -58,7 +58,7 @@ impl Runnable for ClientStatement<'_> {
 
     fn note_proof(&mut self, run_stands: bool) -> Result<(), Failure> {
         if let Some(guess) = &mut self.guess {
-            guess.check_snapshot(self.txn)?;
+            guess.check_snapshot(self.txn.live()?)?;
         }
         if !run_stands {
             self.invocation.prepared.early_record.note_miss();
@@ -87,11 +87,11 @@ impl<'a> ClientStatement<'a> {
 }
 
 impl Engine {
-    /// Runs a client's statement in a speculative transaction, which has no snapshot to take.
-    pub(crate) async fn execute(
+    /// Runs a client's statement in a speculation, which has no snapshot to take.
+    pub(crate) async fn speculate(
         &self,
         invocation: Invocation<'_>,
-        txn: &mut Transaction,
+        txn: &mut Speculation,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
         let statement = ClientStatement {

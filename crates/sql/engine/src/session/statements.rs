@@ -217,8 +217,7 @@ impl Session {
             Operation::Service(service) => service.reads_definitions(),
             _ => matches!(it, Operation::Function(function, _) if function.needs_labels()),
         };
-        if let Some(txn) =
-            (self.transaction.as_mut()).filter(|it| it.has_fences() && !it.is_speculative())
+        if let Some(txn) = (self.transaction.as_mut()).filter(|it| it.has_fences())
             && !(arguments.as_ref()).is_ok_and(|all| all.iter().all(|it| !it.contains(&is_lookup)))
         {
             // Arguments are part of no running statement that would note their lookups.
@@ -250,6 +249,7 @@ impl Session {
             catalog: &names.catalog,
             definer: None,
             reader: reader.as_ref(),
+            is_speculative: false,
             catalog_reads: None,
         };
         let values = (arguments.iter()).map(|it| services.evaluate_at_once(it, &[], &[]));

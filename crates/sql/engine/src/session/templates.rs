@@ -255,7 +255,7 @@ impl Session {
         let permitted = crate::execute::Permitted::blind(plan.clone(), session_state)?;
         let track_record = &prepared.track_record;
         let (blind, first) = txn.gathered.get_or_insert_with(|| {
-            let blind = (engine.coordinator()).begin_blind(txn.epoch, track_record.upserts());
+            let blind = Blind::new(txn.epoch, track_record.upserts(), engine.host().limits());
             (blind, track_record.clone())
         });
         let is_checked = engine.executor().settings.templates == Templates::Check;
@@ -267,6 +267,7 @@ impl Session {
                 catalog: &plan.plan_context.catalog,
                 definer: None,
                 reader: None,
+                is_speculative: false,
                 catalog_reads: None,
             },
             parameters,

@@ -24,9 +24,9 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use super::fallback::{self, Fallback};
+use super::outcome::{BlindCommit, BlindError, refuse_new_schema};
 use super::pending_commit::{Call, PendingCommit, Share};
 use super::proxies::Proxies;
-use super::{BlindCommit, BlindError, refuse_new_schema};
 use crate::Coordinator;
 use crate::commit_driver::{CommitOwner, ask_to_commit, drive};
 use crate::commit_queue::Queued;

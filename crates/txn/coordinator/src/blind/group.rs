@@ -15,7 +15,7 @@ use oracle::CatalogEpoch;
 use protocol::{Backdated, Change};
 use types::Echo;
 
-use super::{Blind, takes_a_turn};
+use super::write_set::{Blind, takes_a_turn};
 
 const MAX_CHANGES: usize = 1024;
 
@@ -145,17 +145,5 @@ fn note_uses(uses: &mut HashMap<Key, Use>, blind: &Blind) {
         if *known != kind {
             *known = Use::Mixture;
         }
-    }
-}
-
-impl Blind {
-    /// Whether it stands for several transactions.
-    pub fn is_group(&self) -> bool {
-        self.is_group
-    }
-
-    /// In the order in which they take effect.
-    pub fn changes(&self) -> impl Iterator<Item = &(Key, Change)> {
-        self.rounds.iter().flatten()
     }
 }

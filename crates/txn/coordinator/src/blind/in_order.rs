@@ -9,7 +9,8 @@ use base::waiting::observed_by;
 use futures_lite::future::or;
 use protocol::{WriteBasis, Written};
 
-use super::{Blind, BlindCommit, BlindError, refuse_new_schema};
+use super::outcome::{BlindCommit, BlindError, refuse_new_schema};
+use super::write_set::{Blind, echo_in};
 use crate::commit_queue::{Job, Queued};
 use crate::{CancelFlag, Coordinator, Transaction, TxnError};
 
@@ -43,7 +44,7 @@ impl Coordinator {
         let writing = self.before(deadline, &timeouts.cancel, self.write_in_order(blind));
         let (transaction, written) = writing.await??;
         let committed = transaction.commit_checked(async |_| refuse_new_schema());
-        let echoes = || written.iter().filter_map(super::echo_in).collect();
+        let echoes = || written.iter().filter_map(echo_in).collect();
         match committed.await {
             Ok(Some(timestamp)) => Ok(BlindCommit {
                 timestamp,

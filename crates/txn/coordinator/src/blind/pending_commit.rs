@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use super::proxies::{Delegated, Proxies};
+use super::write_set::echo_in;
 use crate::commit_driver::{KEEP_ALIVE_TIMEOUT, tell_shards};
 use crate::commit_queue::Queued;
 use crate::coordinator::Shared;
@@ -120,8 +121,7 @@ impl PendingCommit {
         if blind.echoes > 0 {
             let changes = blind.rounds.iter().flatten().enumerate();
             let here = changes.filter(|(_, (key, _))| route.slots.contains(key.slot()));
-            let echo =
-                |((place, _), it): ((usize, _), &Written)| Some((place, super::echo_in(it)?));
+            let echo = |((place, _), it): ((usize, _), &Written)| Some((place, echo_in(it)?));
             self.echoes.extend(here.zip(written).filter_map(echo));
         }
         (self.commit).step(Event::Promised(route.slots, Promise::Logged(prepared)))

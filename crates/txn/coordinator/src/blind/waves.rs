@@ -22,10 +22,8 @@ use commit_machine::{Action, Commit, Event, Loan};
 use futures_lite::future::{or, zip};
 use oracle::{Stamp, Ticket};
 use protocol::{Aim, Change, IfHeld, Lock, Mode, WriteBasis, Written};
-use smallvec::SmallVec;
-use types::Echo;
 
-use super::{Blind, takes_a_turn};
+use super::{AddedRows, Blind, Rank};
 use crate::commit::Committing;
 use crate::commit_driver::drive;
 use crate::draw_queue::Job;
@@ -45,17 +43,6 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(8);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// How long it then waits for its members.
 const MEMBER_TIMEOUT: Duration = Duration::from_millis(250);
-
-/// The rows to which a transaction adds, in order, under locks that are backdated.
-pub type AddedRows = SmallVec<[Key; 3]>;
-
-/// A transaction's place in a wave.
-#[derive(Clone, Copy)]
-pub struct Rank {
-    /// Its proxy.
-    pub(crate) wave: TxnId,
-    pub(crate) place: usize,
-}
 
 /// Those of one commit queue.
 #[derive(Default)]
@@ -82,38 +69,6 @@ enum Member {
     Prepared(Ticket, Proceed),
     Deciding,
     Gone,
-}
-
-impl Blind {
-    fn additions(&self) -> impl Iterator<Item = &(Key, Change)> {
-        let adds = |it: &Change| matches!(it, Change::Mutate(it, _) if it.echo == Echo::Nothing && it.is_additive());
-        let backdated = self.changes().take(self.backdated.map_or(0, |it| it.count));
-        backdated.filter(move |(_, change)| adds(change) && takes_a_turn(change))
-    }
-
-    pub fn added_rows(&self) -> AddedRows {
-        let mut rows = AddedRows::new();
-        for (key, _) in self.additions() {
-            if !rows.contains(key) {
-                rows.push(key.clone());
-            }
-        }
-        rows
-    }
-
-    /// All of its numbers must have been drawn with that rank.
-    pub fn set_rank(&mut self, rank: Option<Rank>) {
-        self.rank = rank;
-    }
-
-    pub fn note_redrawn(&mut self) {
-        self.has_redrawn = true;
-    }
-
-    /// Whether it has any [added rows](Self::added_rows).
-    pub fn may_join_a_wave(&self) -> bool {
-        self.additions().next().is_some()
-    }
 }
 
 impl Waves {

@@ -64,7 +64,7 @@ impl Context<'_> {
     }
 
     async fn find_entries(&self, table: &Table, index: &Index) -> Result<i64, Failure> {
-        let (reader, mut count) = (&self.run.reader, 0);
+        let (reader, mut count) = (self.run.reader()?, 0);
         let mut rows = TableRows::any(reader, table, None);
         while let Some(rows) = rows.next().await? {
             let entries = rows
@@ -88,7 +88,7 @@ impl Context<'_> {
     }
 
     async fn count_entries(&self, index: &Index) -> Result<i64, Failure> {
-        let (reader, mut count) = (&self.run.reader, 0);
+        let (reader, mut count) = (self.run.reader()?, 0);
         let output = Output::Rows {
             columns: Vec::new(),
             order: Vec::new(),

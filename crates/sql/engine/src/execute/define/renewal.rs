@@ -269,9 +269,6 @@ impl Executor {
         session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<Admission, Failure> {
-        if txn.is_speculative() {
-            return Err(Failure::needs_snapshot());
-        }
         let (renewals, database) = (&self.renewals, session_state.database_oid);
         for subject in written_by(plan) {
             if let Some(stage @ Stage::Queued) = renewals.definitions.borrow_mut().get_mut(&subject)

@@ -33,7 +33,7 @@ impl Context<'_> {
         }
         let (is_published, sequence_uses) =
             (catalog.is_published(&to), state.sequences.borrow().uses());
-        let (mut rows, mut has_rows) = (TableRows::any(&self.run.reader, from, None), false);
+        let (mut rows, mut has_rows) = (TableRows::any(self.run.reader()?, from, None), false);
         while let Some(old) = rows.next().await? {
             let new = self.evaluate(values, &old, &[]).await?;
             // Only running the expressions shows what the functions that they call do.

@@ -50,7 +50,7 @@ impl Context<'_> {
     ) -> Result<(), Failure> {
         let missing = |it: &Column| it.missing.clone().unwrap_or(Value::Null);
         let added = Vec::from_iter(table.visible_columns().map(|(_, it)| missing(it)));
-        let reader = &self.run.reader;
+        let reader = self.run.reader()?;
         if row::fits_margin(&row::encode(&added))
             && reader.get(&[table.oversize_mark()]).await? == [None]
         {
@@ -150,7 +150,7 @@ impl Context<'_> {
     async fn has_row(&self, table: &Table, filter: Expr) -> Result<bool, Failure> {
         let shipped =
             (filter.is_pure() && filter.depth() <= Expr::MAX_DEPTH).then(|| filter.clone());
-        let mut rows = TableRows::any(&self.run.reader, table, shipped);
+        let mut rows = TableRows::any(self.run.reader()?, table, shipped);
         while let Some(rows) = rows.next().await? {
             if self.test(&filter, &rows, &[]).await?.contains(&true) {
                 return Ok(true);
@@ -172,7 +172,7 @@ impl Context<'_> {
             Operation::And,
             reference.key.columns.iter().map(is_null).collect(),
         );
-        let reader = &self.run.reader;
+        let reader = self.run.reader()?;
         let filter = Expr::Apply(Operation::Not, vec![is_blank]);
         let rows = TableRows::only(&reference.key.columns, reader, child, filter);
         let pages = stream::try_unfold(rows, async |mut rows| {

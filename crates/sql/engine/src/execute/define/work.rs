@@ -104,7 +104,7 @@ impl Context<'_> {
         work: Work,
         alteration: &mut Alteration,
     ) -> Result<Option<Object>, Failure> {
-        let (catalog, reader) = (&self.run.catalog, &self.run.reader);
+        let (catalog, reader) = (&self.run.catalog, self.run.reader()?);
         match work {
             Work::Pad {
                 table,
@@ -195,13 +195,14 @@ impl Context<'_> {
         if may_await_grants {
             self.txn().await.set_savepoint();
         }
-        let built = self.build(&self.run.reader, table, index, excuses).await;
+        let built = self.build(self.run.reader()?, table, index, excuses).await;
         if may_await_grants {
             let mut txn = self.txn().await;
+            let txn = txn.live_mut()?;
             if (built.as_ref()).is_err_and(|it| it.error.state == SqlState::UNIQUE_VIOLATION) {
                 txn.roll_back_to(savepoint).await?;
                 txn.release_savepoint(savepoint);
-                let built = Box::pin(self.build_as_granted(table, index, &mut txn)).await?;
+                let built = Box::pin(self.build_as_granted(table, index, txn)).await?;
                 let message = format!(
                     "index \"{}\" awaits a grant to its function's owner",
                     index.name
@@ -250,7 +251,8 @@ impl Context<'_> {
         let open = Rc::new(self.run.catalog.with_open_schemas());
         let run = Run::for_upkeep(PlanContext::new(&open), txn);
         let cx = Context::new(self.executor, self.session_state, &run, txn);
-        cx.build(&self.run.reader, table, index, |_| false).await?;
+        cx.build(self.run.reader()?, table, index, |_| false)
+            .await?;
         let reach = binder::indexed::Reaches::new(&open).of(table, index);
         let mut table = table.clone();
         let same = table.indexes.iter_mut().filter(|it| it.oid == index.oid);

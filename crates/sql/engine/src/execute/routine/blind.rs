@@ -45,25 +45,28 @@ impl Context<'_> {
 }
 
 impl Nest<'_> {
-    /// Fails unless a speculative transaction can run `plan`, with its rows put to this use.
+    /// Fails unless a speculation can run `plan`, with its rows put to this use.
     pub(super) fn check_blind(&self, plan: &Plan, needed: Needed) -> Result<(), Failure> {
-        if matches!(needed, Needed::AtFetch | Needed::AfterStart) && self.txn.is_speculative() {
-            return Err(Failure::needs_snapshot());
+        if self.txn.as_live().is_some() {
+            return Ok(());
         }
         let only_locks = needed == Needed::Never && plan.lone_lock().is_some();
-        match !self.txn.is_speculative() || plan.is_blind || plan.is_without_tables() || only_locks
-        {
+        let needs_no_rows = plan.is_blind || plan.is_without_tables() || only_locks;
+        match needs_no_rows && !matches!(needed, Needed::AtFetch | Needed::AfterStart) {
             true => Ok(()),
             false => Err(Failure::needs_snapshot()),
         }
     }
 
-    /// For a speculative transaction. `None` unless `plan` only locks.
+    /// `None` unless it is in a speculation, and `plan` only locks.
     pub(super) fn lock_unseen(
         &mut self,
         plan: &Plan,
         parameters: &Parameters,
     ) -> Result<Option<Outcome>, Failure> {
+        let Some(write_set) = self.txn.write_set_mut() else {
+            return Ok(None);
+        };
         let Some((read, mode)) = plan.lone_lock() else {
             return Ok(None);
         };
@@ -73,7 +76,7 @@ impl Nest<'_> {
         }
         let tag = CommandTag::Select(keys.len() as u64);
         if !base::planted!("leave-out-a-routines-lock") {
-            self.txn.lock_unseen(keys, mode)?;
+            write_set.lock_unseen(keys, mode)?;
         }
         Ok(Some(Outcome {
             description: plan.description.clone(),

@@ -11,6 +11,7 @@
 use std::rc::{Rc, Weak};
 
 use catalog::{Catalog, Computed, Database, Interpreter, Oid, Routine};
+use coordinator::{Blind, Speculation};
 use planner::{Plan, PlanContext};
 use types::{Columns, Operation, Service, SqlError, SqlState, Type, Value};
 
@@ -58,7 +59,13 @@ impl Columns for Confined<'_> {
             Some(oid) => catalog.routine(oid).ok_or_else(gone)?,
             None => self.outermost,
         })?;
-        let mut txn = executor.coordinator.speculate(Default::default());
+        // It must read nothing, which a speculation cannot.
+        let epoch = executor.coordinator.likely_catalog();
+        let mut txn = Speculation::from(Blind::new(
+            epoch,
+            Default::default(),
+            executor.host.limits(),
+        ));
         let run = Run::for_upkeep(PlanContext::new(catalog), &txn);
         let cx = Context::new(executor, &session_state, &run, &mut txn);
         let answer = match (called, operation) {

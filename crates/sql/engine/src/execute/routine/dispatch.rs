@@ -6,7 +6,7 @@
 
 use std::rc::{Rc, Weak};
 
-use coordinator::Transaction;
+use coordinator::Txn;
 use parser::ast::Statement;
 use planner::{Node, Root};
 use types::SqlError;
@@ -27,9 +27,7 @@ impl<'a> Nest<'a> {
         source: &Source<'_>,
     ) -> Result<Outcome, Failure> {
         let (executor, session_state) = (self.executor, self.session_state);
-        if self.txn.is_speculative()
-            && let Some(outcome) = self.lock_unseen(plan, parameters)?
-        {
+        if let Some(outcome) = self.lock_unseen(plan, parameters)? {
             return Ok(outcome);
         }
         let mut sink = self.collector();
@@ -43,14 +41,20 @@ impl<'a> Nest<'a> {
                 return Err(SqlError::unsupported(feature).into());
             }
             (Root::Utility, Some(statement)) => {
-                Box::pin(executor.utility(statement, session_state, self.txn, &mut sink)).await?
+                Box::pin(executor.utility(
+                    statement,
+                    session_state,
+                    self.txn.live_mut()?,
+                    &mut sink,
+                ))
+                .await?
             }
             (Root::Explain(subject), Some(Statement::Explain(options))) => {
                 Box::pin(executor.explain(
                     (plan, subject),
                     options,
                     (parameters, session_state),
-                    self.txn,
+                    self.txn.live_mut()?,
                     &mut sink,
                 ))
                 .await?
@@ -117,7 +121,7 @@ impl<'a> Nest<'a> {
         &self,
         plan: &'p Permitted,
         parameters: &'p Parameters,
-    ) -> impl Fn(&Transaction) -> Run + use<'a, 'p> {
+    ) -> impl Fn(&dyn Txn) -> Run + use<'a, 'p> {
         let (sight, firing) = (self.sight.as_ref().map(|it| it.0.clone()), self.firing);
         let (sponsor, shifts) = (self.sponsor, self.unseen_shifts());
         move |txn| {

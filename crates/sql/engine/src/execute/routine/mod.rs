@@ -36,7 +36,7 @@ use std::rc::Rc;
 
 use binder::ValueType;
 use catalog::{Catalog, Oid, Privileges, Routine, RoutineKind, RoutineType};
-use coordinator::{Reader, Transaction};
+use coordinator::{Reader, Transaction, Txn};
 use futures_lite::FutureExt as _;
 use types::{Collation, RoutineCall, SqlError, SqlState, Type, Value, signature};
 
@@ -59,11 +59,11 @@ type Running<'a, T> = std::pin::Pin<Box<dyn Future<Output = Result<T, Failure>> 
 struct Nest<'a> {
     executor: &'a Executor,
     session_state: &'a SessionState,
-    txn: &'a mut Transaction,
+    txn: &'a mut dyn Txn,
     /// The statement that has called it, unless that is a CALL or a DO.
     caller: Option<&'a Run>,
-    /// Present unless it is volatile: the caller's.
-    sight: Option<(Reader, Rc<Catalog>)>,
+    /// Present unless it is volatile: the caller's reader, which a speculation lacks, and its catalog.
+    sight: Option<(Option<Reader>, Rc<Catalog>)>,
     firing: Option<&'a Firing>,
     may_commit: bool,
     /// Whether it or a caller is in a FOR over a write, whose later rows a COMMIT would store too soon.
@@ -311,16 +311,16 @@ impl Context<'_> {
             self.session_state.effects.note(Effect::CalledVolatile);
         }
         let reader = || {
-            self.fenced(&self.run.reader, planner::Purpose::Read)
-                .into_owned()
+            let reader = self.run.reader.as_ref()?;
+            Some(self.fenced(reader, planner::Purpose::Read).into_owned())
         };
         let mut txn = self.txn().await;
         (self.run.calling_role).set(Some(self.session_state.variables.actor().current));
-        let suspended = txn.suspend_statement();
+        let suspended = txn.as_live_mut().map(Transaction::suspend_statement);
         let mut nest = Nest {
             executor: self.executor,
             session_state: self.session_state,
-            txn: &mut txn,
+            txn: &mut **txn,
             caller: Some(self.run),
             sight: (!is_volatile).then(|| (reader(), self.run.catalog.clone())),
             firing,
@@ -332,7 +332,9 @@ impl Context<'_> {
         };
         let locks_before = self.session_state.calls.explicit_locks();
         let outcome = nest.invoke(invocation).await;
-        txn.resume_statement(suspended);
+        if let Some((txn, suspended)) = txn.as_live_mut().zip(suspended) {
+            txn.resume_statement(suspended);
+        }
         if firing.is_none() && self.session_state.calls.explicit_locks() > locks_before {
             self.fence_later_reads();
         }
@@ -356,16 +358,18 @@ impl Nest<'_> {
                 );
                 let actor = other.map_or(actor, |it| actor.acting_as(it));
                 frame.note_execution(actor, &routine);
-                // A speculative transaction commits only in its own epoch.
-                if !self.txn.is_speculative() {
+                // A speculation commits only in its own epoch.
+                if self.txn.as_live().is_some() {
                     let right = (Privileges::EXECUTE, routine.oid);
                     (self.session_state).note_use(actor, right, &invocation.catalog);
                 }
             }
-            if routine.lender().is_some() && !self.txn.is_speculative() {
+            if routine.lender().is_some()
+                && let Some(txn) = self.txn.as_live()
+            {
                 let table = self.firing.map(|it| it.table.oid);
                 let today = self.session_state.judge_or(&invocation.catalog);
-                (self.session_state).take_owners_rights(&routine, table, &today, self.txn)?;
+                (self.session_state).take_owners_rights(&routine, table, &today, txn)?;
             }
             let compiled = self.executor.routines.compiled(
                 &routine,

@@ -1,7 +1,7 @@
 //! CALL and DO, and the COMMIT or ROLLBACK that either may have inside it.
 
 use catalog::Oid;
-use coordinator::{Isolation, Transaction};
+use coordinator::{Isolation, Txn};
 use futures_lite::FutureExt as _;
 use parser::ast::Statement;
 use parser::ast::plpgsql::Heading;
@@ -43,7 +43,7 @@ impl Executor {
     pub(super) fn nest<'a>(
         &'a self,
         session_state: &'a SessionState,
-        txn: &'a mut Transaction,
+        txn: &'a mut dyn Txn,
     ) -> Nest<'a> {
         Nest {
             executor: self,
@@ -66,7 +66,7 @@ impl Executor {
         plan: &Permitted,
         parameters: &Parameters,
         session_state: &SessionState,
-        txn: &mut Transaction,
+        txn: &mut dyn Txn,
         sink: &mut impl RowSink,
     ) -> Result<CommandTag, Failure> {
         let mut arguments = Collector {
@@ -97,7 +97,7 @@ impl Executor {
         &self,
         body: &str,
         session_state: &SessionState,
-        txn: &mut Transaction,
+        txn: &mut dyn Txn,
     ) -> Result<CommandTag, Failure> {
         self.nest(session_state, txn).run_block(body).await
     }
@@ -173,10 +173,7 @@ impl Nest<'_> {
         &mut self,
         (commits, chains): (bool, bool),
     ) -> Result<(), Failure> {
-        if self.txn.is_speculative() {
-            return Err(Failure::needs_snapshot());
-        }
-        if !self.may_commit || self.txn.savepoints() > 0 {
+        if self.txn.live()?.savepoints() > 0 || !self.may_commit {
             let message = match self.may_commit {
                 true if commits => "cannot commit while a subtransaction is active",
                 true => "cannot roll back while a subtransaction is active",
@@ -195,7 +192,10 @@ impl Nest<'_> {
         }
         session_state.calls.close_cursors();
         // The session must have some transaction, whatever becomes of this one.
-        let ended = std::mem::replace(self.txn, executor.coordinator.begin_beside_locks().await?);
+        let ended = std::mem::replace(
+            self.txn.live_mut()?,
+            executor.coordinator.begin_beside_locks().await?,
+        );
         if commits {
             session_state.deferred.take();
             session_state.shield.raise();
@@ -252,18 +252,18 @@ impl Nest<'_> {
             .start(self.executor.host.now());
         session_state.calls.set_transaction_new(true);
         session_state.calls.set_level_lowered(false);
-        *self.txn = self.executor.coordinator.begin().await?;
-        self.txn.isolate(match level {
+        let txn = self.txn.live_mut()?;
+        *txn = self.executor.coordinator.begin().await?;
+        txn.isolate(match level {
             IsolationLevel::ReadUncommitted | IsolationLevel::ReadCommitted => {
                 Isolation::ReadCommitted
             }
             IsolationLevel::RepeatableRead => Isolation::RepeatableRead,
             IsolationLevel::Serializable => Isolation::Serializable,
         });
-        self.txn.join(&session_state.locks);
-        self.txn.forgo_retry();
-        self.txn
-            .act_for([variables.actor().session.0, variables.actor().current.0]);
+        txn.join(&session_state.locks);
+        txn.forgo_retry();
+        txn.act_for([variables.actor().session.0, variables.actor().current.0]);
         Ok(())
     }
 }

@@ -24,6 +24,7 @@ impl Nest<'_> {
             catalog: &plan.plan_context.catalog,
             definer: None,
             reader: None,
+            is_speculative: false,
             catalog_reads: None,
         };
         let set = |name: &str, text: Option<String>, scope| {

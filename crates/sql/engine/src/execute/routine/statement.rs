@@ -7,7 +7,7 @@
 
 use std::rc::Rc;
 
-use coordinator::{CatalogEpoch, Transaction};
+use coordinator::{CatalogEpoch, Txn};
 use parser::ast::Statement;
 use planner::{Plan, Root};
 use types::{SqlError, SqlState};
@@ -41,7 +41,7 @@ impl Runnable for RoutineStatement<'_, '_> {
         self.source.statement
     }
 
-    fn transaction(&mut self) -> &mut Transaction {
+    fn transaction(&mut self) -> &mut dyn Txn {
         self.nest.txn
     }
 

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use binder::{BoundStatement, Description, Environment};
 use catalog::{Namespace, Oid, Permit};
-use coordinator::Transaction;
+use coordinator::Txn;
 use parser::ast::Statement;
 use types::SqlError;
 
@@ -75,7 +75,7 @@ impl Unstarted {
         &self,
         executor: &Executor,
         session_state: &SessionState,
-        txn: &mut Transaction,
+        txn: &mut dyn Txn,
     ) -> Result<Rows, Failure> {
         session_state.effects.note(Effect::CalledVolatile);
         let mut nest = Nest {
@@ -101,7 +101,7 @@ impl Unstarted {
         &self,
         executor: &Executor,
         session_state: &SessionState,
-        txn: &mut Transaction,
+        txn: &mut dyn Txn,
     ) -> Result<Held, Failure> {
         let (rows, share) = self.run(executor, session_state, txn).await?.after(0);
         Ok(Held::new(rows, share))

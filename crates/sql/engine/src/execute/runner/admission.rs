@@ -19,7 +19,7 @@ impl<S: Runnable> Runner<'_, S> {
     /// transaction has none at all.
     pub fn may_move_snapshot(&mut self) -> bool {
         self.statement.issuer().rules().has_own_snapshot
-            && !self.statement.transaction().is_speculative()
+            && self.statement.transaction().as_live().is_some()
     }
 
     /// Step 1. At READ COMMITTED this takes a new snapshot. At the default level it keeps the
@@ -28,7 +28,7 @@ impl<S: Runnable> Runner<'_, S> {
         if !self.may_move_snapshot() {
             return Ok(());
         }
-        let txn = self.statement.transaction();
+        let txn = self.statement.transaction().live_mut()?;
         (self.session_state.advance_snapshot(self.executor, txn)).await
     }
 
@@ -38,7 +38,10 @@ impl<S: Runnable> Runner<'_, S> {
         loop {
             let excusing = match self.statement.plan().await {
                 Err(failure) if self.may_move_snapshot() => {
-                    let (catalogs, txn) = (&self.executor.catalogs, self.statement.transaction());
+                    let (catalogs, txn) = (
+                        &self.executor.catalogs,
+                        self.statement.transaction().live_mut()?,
+                    );
                     Box::pin(self.session_state.excuse_by_fence(failure, catalogs, txn))
                 }
                 outcome => return outcome,
@@ -82,7 +85,7 @@ impl<S: Runnable> Runner<'_, S> {
         if !admitted.plan.input_checks.is_empty() {
             Box::pin(self.check_inputs(&admitted)).await?;
         }
-        if admitted.plan.tailor.is_some() && !self.statement.transaction().is_speculative() {
+        if admitted.plan.tailor.is_some() && self.statement.transaction().as_live().is_some() {
             let Admitted { plan, parameters } = &mut admitted;
             let tailored = Box::pin(plan.tailored(executor, parameters, session_state)).await?;
             if let Some(tailored) = tailored {

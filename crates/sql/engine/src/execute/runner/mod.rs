@@ -87,9 +87,9 @@ impl<'a, S: Runnable> Runner<'a, S> {
             Snapshot::Present => {}
             Snapshot::Next => self.advance_snapshot().await?,
             Snapshot::Early => {
-                let (unproven, stamp) = self.statement.transaction().run_early();
+                let (unproven, stamp) = self.statement.transaction().live_mut()?.run_early();
                 proof = Some(async move |txn: &mut Transaction| txn.prove(unproven, stamp).await);
-                retry = Some(self.save_for_early_run());
+                retry = Some(self.save_for_early_run()?);
             }
         }
         let gives_back_locks = self.statement.issuer().rules().gives_back_session_locks;

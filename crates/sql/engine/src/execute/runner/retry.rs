@@ -128,9 +128,9 @@ impl<S: Runnable> Runner<'_, S> {
     }
 
     /// An early run is saved before it is planned, since even its admission may have to be undone.
-    pub(super) fn save_for_early_run(&mut self) -> Box<Retry> {
-        let subtransaction = Subtransaction::begin(self.statement.transaction());
-        self.way_back(Method::Early(subtransaction))
+    pub(super) fn save_for_early_run(&mut self) -> Result<Box<Retry>, TxnError> {
+        let subtransaction = Subtransaction::begin(self.statement.transaction().live_mut()?);
+        Ok(self.way_back(Method::Early(subtransaction)))
     }
 
     /// Step 4. Gives the statement a way back, if it needs one and has none from an earlier run.
@@ -154,10 +154,8 @@ impl<S: Runnable> Runner<'_, S> {
     fn method_for(&mut self, plan: &Plan, runs: usize) -> Option<Method> {
         let fills_a_table = self.statement.syntax().is_some_and(fills_a_table);
         let may_move_snapshot = self.may_move_snapshot();
-        let txn = self.statement.transaction();
-        if txn.is_speculative() {
-            None
-        } else if txn.isolation() == Isolation::ReadCommitted {
+        let txn = self.statement.transaction().as_live_mut()?;
+        if txn.isolation() == Isolation::ReadCommitted {
             (may_meet_stale_rows(plan) || fills_a_table)
                 .then(|| Method::Savepoint(Subtransaction::begin(txn)))
         } else if may_move_snapshot && runs < MAX_RUNS_KEEPING_LOCKS && may_read_then_lock(plan) {
@@ -184,7 +182,8 @@ impl<S: Runnable> Runner<'_, S> {
                         if conflict.cause == Cause::Conflict
                             && may_retry
                             && !session_state.has_taken_locks_since(start)
-                            && self.statement.transaction().return_to(point) =>
+                            && (self.statement.transaction().as_live_mut())
+                                .is_some_and(|it| it.return_to(point)) =>
                     {
                         Verdict::RunAgain(Rerun::KeepingLocks(conflict))
                     }
@@ -228,7 +227,7 @@ impl<S: Runnable> Runner<'_, S> {
                 Err(failure) if failure.is_of_an_outage() => return Err(failure),
                 outcome => outcome.ok(),
             };
-            let is_proven = prove(self.statement.transaction()).await?;
+            let is_proven = prove(self.statement.transaction().live_mut()?).await?;
             let is_mixed = (retry.method.subtransaction()).is_some_and(|it| it.tracker.is_mixed());
             let result =
                 result.filter(|_| is_proven && !is_mixed && retry.results.dropped().is_none());
@@ -255,7 +254,7 @@ impl<S: Runnable> Runner<'_, S> {
         let (executor, session_state) = (self.executor, self.session_state);
         let way_back = retry.as_mut().expect("it has judged the run");
         way_back.results = Results::Unseen;
-        let txn = self.statement.transaction();
+        let txn = self.statement.transaction().live_mut()?;
         if let Method::Early(subtransaction) | Method::Savepoint(subtransaction) =
             &mut way_back.method
         {

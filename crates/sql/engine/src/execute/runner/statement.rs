@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use coordinator::Transaction;
+use coordinator::Txn;
 use parser::ast::Statement;
 use planner::Plan;
 
@@ -17,7 +17,7 @@ pub trait Runnable {
     /// `None` for a query that the engine has made up, such as one that converts a variable.
     fn syntax(&self) -> Option<&Statement>;
 
-    fn transaction(&mut self) -> &mut Transaction;
+    fn transaction(&mut self) -> &mut dyn Txn;
 
     /// Its plan in the catalog that it now sees, and its parameters as that plan takes them. This is
     /// called again whenever the catalog may have changed.

@@ -79,7 +79,10 @@ impl Context<'_> {
                 let written = txn.write(vec![(key, Change::Lock(lock))]).await?;
                 written != [Written::Skipped]
             }
-            Advice::Lock | Advice::Try => self.lock_for_session(&txn, key, mode, if_held).await?,
+            Advice::Lock | Advice::Try => {
+                self.lock_for_session(txn.live()?, key, mode, if_held)
+                    .await?
+            }
             Advice::Unlock => {
                 let was_held = locks.unlock(key, mode).await?;
                 if was_held {

@@ -46,6 +46,8 @@ pub struct Services<'a> {
     pub definer: Option<Oid>,
     /// The statement's, once it has begun to run.
     pub reader: Option<&'a Reader>,
+    /// Whether its statement is being executed in a speculation, whose commit checks every definition.
+    pub is_speculative: bool,
     /// Where a running statement notes its lookups of definitions.
     pub catalog_reads: Option<&'a CatalogReads>,
 }
@@ -218,9 +220,9 @@ impl Context<'_> {
     ) -> Result<Vec<Value>, Failure> {
         if self.session_state.calls.are_confined() {
             super::routine::confined::check_service(service)?;
-        } else if self.run.reader.is_early() {
+        } else if self.run.reader.as_ref().is_some_and(Reader::is_early) {
             return Err(Failure::needs_snapshot());
-        } else if self.run.reader.is_speculative() {
+        } else if self.run.is_speculative() {
             return match service {
                 Service::NextValue => self.next_values_blind(&calls).await,
                 Service::Routine(call) => Box::pin(self.call_for_each(call, calls)).await,
@@ -229,9 +231,11 @@ impl Context<'_> {
         }
         let for_all = |value: Value| Ok(vec![value; calls.len()]);
         match service {
-            Service::Snapshot => for_all(bigint(self.run.reader.export_snapshot())),
-            Service::SnapshotName => for_all(self.run.reader.export_snapshot().to_string().into()),
-            Service::TransactionId => for_all(bigint(self.txn().await.serial())),
+            Service::Snapshot => for_all(bigint(self.run.reader()?.export_snapshot())),
+            Service::SnapshotName => {
+                for_all(self.run.reader()?.export_snapshot().to_string().into())
+            }
+            Service::TransactionId => for_all(bigint(self.txn().await.live()?.serial())),
             Service::Routine(call) => Box::pin(self.call_for_each(call, calls)).await,
             Service::SequenceRow => self.sequence_rows(&calls).await,
             Service::Statistics(it) => Box::pin(self.statistics(it, &calls)).await,

@@ -22,7 +22,7 @@ impl Context<'_> {
         function: Replication,
         calls: &[Row],
     ) -> Result<Vec<Value>, Failure> {
-        self.txn().await.note_sight();
+        self.txn().await.live()?.note_sight();
         let mut answers = Vec::with_capacity(calls.len());
         for operands in calls {
             answers.push(match function {
@@ -105,7 +105,7 @@ impl Context<'_> {
             crate::execute::routine::confined::check_service(types::Service::Replication(
                 function,
             ))?;
-        } else if self.run.reader.is_early() || self.run.reader.is_speculative() {
+        } else if self.run.reader()?.is_early() {
             return Err(Failure::needs_snapshot());
         }
         let Some(name) = operands[0].as_text() else {
@@ -131,7 +131,7 @@ impl Context<'_> {
         };
         // Held to the end, so that a statement's calls take their changes one after another.
         let txn = self.txn().await;
-        txn.note_sight();
+        txn.live()?.note_sight();
         let lease = self.lease(&self.permitted_slots().await?, name).await?;
         if !is_binary && lease.plugin() == Plugin::PgOutput {
             let message = "logical decoding output plugin \"pgoutput\" produces binary output, but this function expects textual data";
@@ -227,7 +227,7 @@ impl Context<'_> {
     }
 
     pub(super) async fn slot_rows(&self) -> Result<Vec<SlotRow>, Failure> {
-        self.txn().await.note_sight();
+        self.txn().await.live()?.note_sight();
         let (slots, cluster, mut rows) = (
             self.session_state.slots(self.executor),
             self.run.catalog.cluster(),

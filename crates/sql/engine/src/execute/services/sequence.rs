@@ -68,13 +68,15 @@ impl Context<'_> {
     /// The same in a speculative transaction, whose commit checks the definitions.
     pub(super) async fn next_values_blind(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
         let (own, mut txn) = (&self.session_state.blind_draws, self.txn().await);
-        if (txn.gathered()).is_some_and(|it| it.rounds() > 0 && !it.is_backdated())
+        if (txn.write_set()).is_some_and(|it| it.rounds() > 0 && !it.is_backdated())
             && !own.borrow().is_worth_backdating()
         {
             return Err(Failure::needs_snapshot());
         }
         let values = self.services().next_values(calls).await?;
-        own.borrow().since().inspect(|since| txn.backdate(*since));
+        if let Some((write_set, since)) = txn.write_set_mut().zip(own.borrow().since()) {
+            write_set.backdate(since);
+        }
         Ok(values)
     }
 
@@ -132,7 +134,12 @@ impl Context<'_> {
     async fn lock_sequences(&self, sequences: &[Oid]) -> Result<Rc<Catalog>, Failure> {
         let (catalogs, database) = (&self.executor.catalogs, self.session_state.database_oid);
         let mut txn = self.txn().await;
-        let mut author = Author::new(catalogs, database, &self.session_state.draft, &mut txn);
+        let mut author = Author::new(
+            catalogs,
+            database,
+            &self.session_state.draft,
+            txn.live_mut()?,
+        );
         let holds = sequences.iter().map(|oid| (*oid, Hold::Write)).collect();
         Box::pin(author.pass_gates(&self.run.catalog, &holds)).await
     }
@@ -173,8 +180,7 @@ impl Services<'_> {
             self.session_state.variables.actor(),
             &self.session_state.draft,
         );
-        let is_blind = self.reader.is_some_and(|it| it.is_speculative());
-        if self.definer.is_none() && !is_blind && !draft.borrow().is_changing(sequence) {
+        if self.definer.is_none() && !self.is_speculative && !draft.borrow().is_changing(sequence) {
             let what = Use::Object(sequence, any_of, Extent::Whole);
             let needs = Needs {
                 uses: [Need { via: None, what }].into(),
@@ -189,7 +195,7 @@ impl Services<'_> {
     /// For a call that draws nothing, but whose result the statement may store.
     fn require_for_value(&self, any_of: Privileges, sequence: Oid) -> Result<(), SqlError> {
         self.require(any_of, sequence)?;
-        if !self.reader.is_some_and(|it| it.is_speculative()) {
+        if !self.is_speculative {
             let actor = self.session_state.variables.actor();
             let actor = self.definer.map_or(actor, |it| actor.acting_as(it));
             (self.session_state).note_use(actor, (any_of, sequence), self.catalog);
@@ -223,7 +229,7 @@ impl Services<'_> {
                 return Ok(());
             }
             let wanted = lacking.next_multiple_of(sequence.cache.unsigned_abs());
-            if self.reader.is_some_and(|it| it.is_speculative()) {
+            if self.is_speculative {
                 run = Some(self.draw_blind(sequence, wanted).await?);
                 continue;
             }
@@ -352,7 +358,7 @@ impl Context<'_> {
     /// happens only once the snapshot is too old, which a read at the same shard then finds out.
     pub(super) async fn position_of(&self, sequence: &Sequence) -> Result<Position, Failure> {
         let position = self.executor.position_of(sequence).await?;
-        let reader = self.run.reader.clone().detached();
+        let reader = self.run.reader()?.clone().detached();
         reader.get(&[counter(sequence).key]).await?;
         Ok(position)
     }

@@ -48,7 +48,7 @@ impl Spool {
             cx.for_outer_row(&cx.run.parameters, table.slots.iter().copied(), arguments);
         match &table.body {
             CommonBody::Query(node) => self.rest = Some(Stream::open(node, &parameters)),
-            CommonBody::Write(write) if write.is_stepped && !cx.txn().await.is_speculative() => {
+            CommonBody::Write(write) if write.is_stepped && !cx.run.is_speculative() => {
                 self.rest_of_write = Some(SteppedWrite::new(write, parameters).into());
             }
             CommonBody::Write(write) => {

@@ -9,6 +9,7 @@
 //! Project(charge(id)) - Lock - Tee -+
 //! ```
 
+use coordinator::Transaction;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
@@ -92,12 +93,15 @@ impl Stream {
 impl Shared {
     async fn read(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
         let effects = &cx.session_state.effects;
-        let (start, write_requests) = (effects.mark(), cx.txn().await.write_requests());
+        let (start, write_requests) = (
+            effects.mark(),
+            cx.txn().await.as_live().map(Transaction::write_requests),
+        );
         let rows = self.input.take(cx, wanted).await?;
         let txn = cx.txn().await;
         let has_only_read = effects.allow_statement_repeat(&start)
-            && (txn.write_requests() == write_requests
-                || locks_when_opened(&cx.run.plan_context, &txn));
+            && (txn.as_live().map(Transaction::write_requests) == write_requests
+                || locks_when_opened(&cx.run.plan_context, *txn));
         (cx.run.kept.has_lasting_read).update(|it| it || !has_only_read);
         Ok(rows)
     }

@@ -190,8 +190,8 @@ impl Locking {
             if keys.is_empty() {
                 return Ok(());
             }
-            let found = cx.found(self.searches.first().filter(|_| target.router.is_none()));
-            let tested = (cx.txn().await).test_locks(found, target.lock.mode, keys.clone());
+            let found = cx.found(self.searches.first().filter(|_| target.router.is_none()))?;
+            let tested = (cx.txn().await.live()?).test_locks(found, target.lock.mode, keys.clone());
             let tested = tested.await?;
             if tested.contains(&Availability::Stale) {
                 (cx.statement()).inspect(|statement| statement.note_skipped_stale());
@@ -211,7 +211,7 @@ impl Locking {
             if !is_contested {
                 return Ok(());
             }
-            if let Some(places) = cx.txn().await.allot(&free, count, began).await {
+            if let Some(places) = cx.txn().await.live()?.allot(&free, count, began).await {
                 let through = places.last().map_or(0, |last| last + 1);
                 self.keep_ahead((0..through).map(|it| places.binary_search(&it).is_ok()));
                 return Ok(());
@@ -290,16 +290,17 @@ async fn lock_keys(
     search: Option<&Search>,
 ) -> Result<Vec<Written>, Failure> {
     let changes = Vec::from_iter(keys.iter().map(|key| (key.clone(), Change::Lock(request))));
-    let mut txn = cx.txn().await;
+    let mut guard = cx.txn().await;
+    let (txn, found) = (guard.live_mut()?, cx.found(search)?);
     let written = match request.if_held.waits() {
-        true => txn.write_in_order(cx.found(search), changes).await,
-        false => txn.write_found(cx.found(search), changes).await,
+        true => txn.write_in_order(found, changes).await,
+        false => txn.write_found(found, changes).await,
     };
     let is_read_committed = txn.isolation() == Isolation::ReadCommitted;
-    drop(txn);
+    drop(guard);
     let mut written = written.map_err(|error| cx.failure_in(table, error))?;
     cx.note_explicit_lock();
-    cx.run.reader.check_locked(keys, &written).await?;
+    cx.run.reader()?.check_locked(keys, &written).await?;
     // A join may bring a write to a row again. Its new values must not be worked out from the changed
     // row, and need not be worked out at all unless a routine could tell.
     let is_met_again = |key: &Key| is_for_write && cx.has_touched(key);
@@ -323,7 +324,7 @@ async fn lock_keys(
     if !own_keys.is_empty() {
         // They were not stale when it overwrote them, so its snapshot has what they replaced. A write
         // thus comes to a row that its routine has moved or deleted, and is refused there.
-        let mut reader = cx.run.reader.clone();
+        let mut reader = cx.run.reader()?.clone();
         // A row may be as an earlier statement of its transaction left it.
         if (own_keys.iter())
             .all(|it| reader.own_writes_to(it.table()) == coordinator::OwnWrites::Ignored)
@@ -363,9 +364,9 @@ async fn keep_to_snapshot(
     }
     let keys = Vec::from_iter(newer.iter().map(|(key, _)| Key::clone(key)));
     // The statement has noted the columns that it uses. Only at the default level do the others not count.
-    let reader = match cx.txn().await.has_fences() {
-        true => cx.run.reader.clone().detached(),
-        false => cx.run.reader.clone(),
+    let reader = match cx.txn().await.live()?.has_fences() {
+        true => cx.run.reader()?.clone().detached(),
+        false => cx.run.reader()?.clone(),
     };
     for ((key, written), seen) in newer.into_iter().zip(reader.get(&keys).await?) {
         if let (Some(seen), Some(newest)) = (&seen, written.row())

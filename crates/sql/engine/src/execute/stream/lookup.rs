@@ -68,7 +68,7 @@ impl Turning {
     ) -> Result<Progress, Failure> {
         let rounds = self.work / WORK_FOR_A_PAGE;
         self.work %= WORK_FOR_A_PAGE;
-        for _ in 0..rounds * cx.run.reader.shards(None).len() {
+        for _ in 0..rounds * cx.run.reader()?.shards(None).len() {
             let Some(rows) = self.rest.pull(cx, cx.batch_rows()).await? else {
                 return Ok(Progress::Whole);
             };

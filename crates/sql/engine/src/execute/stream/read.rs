@@ -211,7 +211,7 @@ impl Reading {
                     }
                     let spans = Vec::from_iter(later.take(count));
                     cx.note_shards(node, spans.iter().map(|it| it.slot));
-                    under_way.push_back(scan(cx, read, spans, sent, wanted));
+                    under_way.push_back(scan(cx, read, spans, sent, wanted)?);
                 }
                 let Some(pages) = under_way.front_mut() else {
                     return Ok(None);
@@ -284,8 +284,8 @@ fn scan(
     spans: Vec<Span>,
     (selection, parameters): (&Arc<Selection>, &Parameters),
     wanted: usize,
-) -> Pages {
-    let reader = cx.fenced(&cx.run.reader, read.purpose);
+) -> Result<Pages, Failure> {
+    let reader = cx.fenced(cx.run.reader()?, read.purpose);
     let scan = Scan {
         span: KeySpan {
             start: spans[0].keys.start.clone(),
@@ -298,7 +298,7 @@ fn scan(
         direction: read.direction.unwrap_or(Direction::Ascending),
         own_writes: reader.own_writes_to(read.access.storage),
     };
-    match read.selection.output {
+    Ok(match read.selection.output {
         _ if spans.len() > 1 => reader.scan_pieces(
             scan,
             spans
@@ -310,7 +310,7 @@ fn scan(
             reader.scan_gradually(scan, wanted)
         }
         _ => reader.scan(scan),
-    }
+    })
 }
 
 pub struct Fetching {

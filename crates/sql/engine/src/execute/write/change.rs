@@ -98,7 +98,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
         mut batch: Batch,
     ) -> Result<(), Failure> {
         let is_shared = self.write.overlap.is_written;
-        let is_late = mutate.mutation.echo == Echo::Row && self.cx.txn().await.is_speculative();
+        let is_late = mutate.mutation.echo == Echo::Row && self.cx.run.is_speculative();
         let keys = Vec::from_iter(batch.keys().filter(|_| is_shared || is_late).cloned());
         let mutations = self
             .cx
@@ -131,7 +131,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
 
     /// In a speculative transaction, says that the rows that it has just changed will come later.
     async fn promise(&mut self, keys: &[Key]) -> Result<(), Failure> {
-        let end = self.cx.txn().await.gathered().map_or(0, Blind::echoes);
+        let end = self.cx.txn().await.write_set().map_or(0, Blind::echoes);
         let rows = keys.iter().zip(end - keys.len()..);
         let rows = rows.map(|(key, echo)| self.builder().late_row(key, echo));
         let rows = LateRows(rows.collect::<Result<_, _>>()?);
@@ -169,7 +169,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
     pub(super) async fn rewrite(&mut self, rewrite: &Rewrite) -> Result<(), Failure> {
         if let Some(each) = &self.write.blind_method
             && let Some(joined) = &each.joined
-            && self.cx.txn().await.is_speculative()
+            && self.cx.run.is_speculative()
         {
             return self.mutate_each(each, joined).await;
         }

@@ -12,7 +12,7 @@ use std::vec::IntoIter;
 
 use base::HashMap;
 use catalog::{Catalog, Deferral, Oid, Table};
-use coordinator::Transaction;
+use coordinator::Txn;
 use parser::ast::{SetConstraints, Timing};
 use planner::{Link, PlanContext, Reference};
 use resources::Share;
@@ -145,7 +145,7 @@ impl Executor {
     pub async fn check_deferred(
         &self,
         session_state: &SessionState,
-        txn: &mut Transaction,
+        txn: &mut dyn Txn,
     ) -> Result<(), Failure> {
         // A trigger may put off more.
         while session_state.deferred.borrow().has_checks() {
@@ -161,7 +161,7 @@ impl Executor {
         &self,
         set: &SetConstraints,
         session_state: &SessionState,
-        txn: &mut Transaction,
+        txn: &mut dyn Txn,
     ) -> Result<CommandTag, Failure> {
         let names = self.names(session_state, txn).await?;
         let constraints = binder::constraints_to_set(set, &names)?;
@@ -292,11 +292,11 @@ impl Context<'_> {
     async fn check_lots(&self, lots: Vec<Rc<Lot>>) -> Result<(), Failure> {
         let (executor, session_state, mut txn) =
             (self.executor, self.session_state, self.txn().await);
-        let catalog = executor.names(session_state, &txn).await?.catalog;
+        let catalog = executor.names(session_state, *txn).await?.catalog;
         let links = as_now_defined(&catalog, &lots);
         drop(lots);
-        let run = Run::for_upkeep(PlanContext::new(&catalog), &txn);
-        Context::new(executor, session_state, &run, &mut txn)
+        let run = Run::for_upkeep(PlanContext::new(&catalog), *txn);
+        Context::new(executor, session_state, &run, *txn)
             .check(links)
             .await
     }

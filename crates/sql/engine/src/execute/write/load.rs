@@ -133,7 +133,8 @@ impl Shared<'_> {
             session_state: self.session_state,
             catalog: &self.run.catalog,
             definer: None,
-            reader: Some(&self.run.reader),
+            reader: self.run.reader.as_ref(),
+            is_speculative: false,
             catalog_reads: Some(&self.run.kept.catalog_reads),
         }
     }

@@ -141,6 +141,9 @@ impl Context<'_> {
     /// Applications count on that when they sort a batch, or make both legs of a transfer in one statement.
     async fn make(&self, mut changes: planner::Changes) -> Result<Vec<Written>, TxnError> {
         let mut txn = self.txn().await;
+        let Some(txn) = txn.as_live_mut() else {
+            return txn.write(changes).await;
+        };
         let is_read_committed = txn.isolation() == Isolation::ReadCommitted;
         if is_read_committed {
             self.lock_for_amounts_that_were_read(&mut changes);
@@ -151,20 +154,18 @@ impl Context<'_> {
             Change::Lock(lock) => lock.aim != Aim::Key && lock.mode > Mode::KeyShare,
             Change::Insert(_) | Change::Put(_) | Change::Remove(_) => false,
         };
-        let is_in_turn = changes.len() > 1
-            && !txn.is_speculative()
-            && changes.iter().all(|(_, change)| locks(change));
+        let is_in_turn = changes.len() > 1 && changes.iter().all(|(_, change)| locks(change));
         if !is_in_turn && !is_read_committed {
             return txn.write(changes).await;
         } else if !is_in_turn {
-            return txn.write_found(self.found(None), changes).await;
+            return txn.write_found(self.found(None)?, changes).await;
         }
         let mut turns = Vec::from_iter(changes.into_iter().enumerate());
         if matches!(turns[0], (_, (_, Change::Mutate(..)))) {
             turns.sort_by(|(_, (one, _)), (_, (other, _))| one.cmp(other));
         }
         let (places, changes): (Vec<_>, _) = turns.into_iter().unzip();
-        let written = Box::pin(txn.write_in_order(self.found(None), changes)).await?;
+        let written = Box::pin(txn.write_in_order(self.found(None)?, changes)).await?;
         let mut written = Vec::from_iter(places.into_iter().zip(written));
         written.sort_by_key(|(place, _)| *place);
         Ok(written.into_iter().map(|(_, it)| it).collect())
@@ -198,7 +199,8 @@ impl Context<'_> {
     fn sees_own_writes(&self, table: &Rc<Table>) -> bool {
         let tables = self.run.catalog.with_descendants(table);
         let mut stores = tables.flat_map(|it| it.indexes.iter().map(|it| it.id).chain([it.id]));
-        stores.any(|id| self.run.reader.own_writes_to(id) == OwnWrites::Seen)
+        (self.run.reader.as_ref())
+            .is_some_and(|it| stores.any(|id| it.own_writes_to(id) == OwnWrites::Seen))
     }
 }
 

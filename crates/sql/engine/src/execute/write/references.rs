@@ -67,9 +67,9 @@ impl Context<'_> {
         if base::planted!("look-for-children-in-the-snapshot") {
             return work.await;
         }
-        self.txn().await.peek().await?;
+        self.txn().await.live_mut()?.peek().await?;
         let outcome = work.await?;
-        self.txn().await.end_peek();
+        self.txn().await.live_mut()?.end_peek();
         Ok(outcome)
     }
 
@@ -140,7 +140,7 @@ impl Context<'_> {
         let mut run = self.run_inside(plan_context).await;
         run.definer = Some(today.table(child.oid).unwrap_or(child).owner);
         let mut txn = self.txn().await;
-        let inner = Context::new(self.executor, self.session_state, &run, &mut txn);
+        let inner = Context::new(self.executor, self.session_state, &run, *txn);
         if !deletes {
             let assigned = &departures[0].link.reference.key.columns;
             for routine in run.catalog.routines_run_by_write(child, Some(assigned)) {
@@ -189,13 +189,13 @@ impl Context<'_> {
 
     /// Locks the rows of the parents that `links` refer to by another index than the primary key.
     pub(super) async fn lock_parent_rows(&self, links: &[Link]) -> Result<(), Failure> {
-        let reader = self.run.reader.clone().detached();
         for alike in links.chunk_by(|a, b| a.reference.oid == b.reference.oid) {
             let (reference, mut locks) = (&alike[0].reference, Vec::new());
             let Some(index) = reference.secondary_index() else {
                 continue;
             };
             let keys = Vec::from_iter(alike.iter().map(|link| link.parent_key.clone()));
+            let reader = self.run.reader()?.clone().detached();
             for entry in reader.get(&keys).await?.into_iter().flatten() {
                 locks.push((reference.parent.owner_of(index, &entry)?, Change::KEY_SHARE));
             }
@@ -245,8 +245,8 @@ impl Context<'_> {
         if txn.isolation() != Isolation::Serializable || txn.savepoints() == 0 {
             return Ok(());
         }
-        txn.end_all_peeks();
-        let reader = txn.reader();
+        txn.live_mut()?.end_all_peeks();
+        let reader = txn.live()?.reader();
         drop(txn);
         reader.get(from_ref(&broken.parent_key)).await?;
         self.with_child(from_ref(broken)).await.map(drop)
@@ -280,7 +280,7 @@ impl Context<'_> {
     ) -> Result<Option<Row>, Failure> {
         let run = self.run_inside(plan_context).await;
         let mut txn = self.txn().await;
-        let inner = Context::new(self.executor, self.session_state, &run, &mut txn);
+        let inner = Context::new(self.executor, self.session_state, &run, *txn);
         let rows = Stream::open(query, &run.parameters).take(&inner, 1).await?;
         Ok(rows.and_then(|mut rows| rows.pop()))
     }

@@ -154,7 +154,7 @@ impl Context<'_> {
     async fn first_held(&self, arrivals: &Batch) -> Result<Option<Key>, Failure> {
         let inserts = (arrivals.changes()).filter(|it| matches!(it.1, Change::Insert(_)));
         let keys = Vec::from_iter(inserts.map(|(key, _)| key.clone()));
-        let reader = self.txn().await.reader().untracked();
+        let reader = self.txn().await.live()?.reader().untracked();
         let rows = reader.get(&keys).await?;
         for (key, _) in keys.into_iter().zip(rows).filter(|it| it.1.is_some()) {
             // Another transaction may have freed it since the snapshot, or be about to.

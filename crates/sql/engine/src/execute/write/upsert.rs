@@ -57,7 +57,7 @@ type Outcomes = Vec<(usize, Row)>;
 
 impl<'a, S: RowSink> Writer<'a, '_, S> {
     pub(super) async fn upsert(&mut self, upsert: &Upsert, rows: Vec<Row>) -> Result<(), Failure> {
-        let expected = self.cx.txn().await.gathered().map(Blind::upserts);
+        let expected = self.cx.txn().await.write_set().map(Blind::upserts);
         if let (Some(each), Some(Upserts::Update)) = (&self.write.blind_method, expected) {
             for values in rows {
                 let proposed = self.builder().admit(self.cx.services(), values)?;
@@ -194,7 +194,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
             };
             if arbiter.is_none() {
                 // Only DO NOTHING leaves such a row unlocked. An index's entry leads to its row.
-                self.cx.run.reader.ignore_found_rows_of(key.table());
+                (self.cx.run.reader.as_ref()).inspect(|it| it.ignore_found_rows_of(key.table()));
             }
             // The shard knows nothing yet of the changes that are held back.
             match self.cx.held_change_to(&key) {

@@ -66,12 +66,13 @@ impl<'i> Interpreter<'i, '_> {
                 return outcome;
             }
         };
-        // A blind transaction can take nothing back, and its error may rest on a wrong prediction.
-        if self.nest.txn.is_speculative() && !session_state.calls.are_confined() {
-            return Err(Failure::needs_snapshot());
-        }
-        if !base::planted!("keep-what-a-caught-block-wrote") {
-            self.nest.txn.roll_back_to(depth).await?;
+        // A speculation can take nothing back, and its error may rest on a wrong prediction. But a
+        // confined routine has written nothing.
+        if !session_state.calls.are_confined() {
+            let txn = self.nest.txn.live_mut()?;
+            if !base::planted!("keep-what-a-caught-block-wrote") {
+                txn.roll_back_to(depth).await?;
+            }
         }
         self.nest.txn.release_savepoint(depth);
         session_state.restore(Undo::Savepoint(&saved));

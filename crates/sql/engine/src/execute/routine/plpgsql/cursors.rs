@@ -186,9 +186,8 @@ impl Interpreter<'_, '_> {
             .as_ref()
             .is_some_and(|it| it.has_outlasted_transaction())
         {
-            if self.nest.txn.is_speculative() {
-                return Err(Failure::needs_snapshot());
-            }
+            // A speculation may be run again, and the cursor could not be moved back.
+            self.nest.txn.live()?;
             session_state.effects.note(Effect::MovedHeldCursor);
         }
         Ok(cursor)

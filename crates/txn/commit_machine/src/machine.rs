@@ -46,7 +46,7 @@ pub struct Premises {
 
 #[derive(Clone, Debug)]
 pub enum Event {
-    /// The shard that holds these slots has answered. A repeated answer does no harm.
+    /// The shard that holds these slots has answered. An answer may be repeated, unless it was the last.
     Promised(SlotRange, Promise),
     /// The answer to [`Action::Validate`], if the transaction may go on.
     Validated(Premises),

@@ -52,7 +52,8 @@ where
     }
 }
 
-/// Puts the same request to every shard that holds any of `slots`. Each answer comes with its shard's slots.
+/// Puts the same request to every shard that holds any of `slots`. Each answer comes with those of
+/// `slots` that its shard holds. It may hold more, since a forced recovery can undo a split.
 pub async fn tell_all<V: Verb + Clone>(
     router: &Router,
     slots: SlotRange,
@@ -60,7 +61,11 @@ pub async fn tell_all<V: Verb + Clone>(
 ) -> Result<Vec<(SlotRange, V::Answer)>, Refusal> {
     let tell = |route: Route| {
         let verb = verb.clone();
-        async move { Ok((route.slots, router.call(&ToShard { route, verb }).await?)) }
+        let held = SlotRange {
+            first: route.slots.first.max(slots.first),
+            last: route.slots.last.min(slots.last),
+        };
+        async move { Ok((held, router.call(&ToShard { route, verb }).await?)) }
     };
     let route = router.route(slots.first);
     if slots.last <= route.slots.last {

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use base::TxnId;
 use binder::definition::AccessChange;
 use catalog::{Catalog, Depth, Index, Meaning, Oid, Relation, SearchPath, Table};
-use coordinator::{CatalogEpoch, Plans, Transaction};
+use coordinator::{CatalogEpoch, Plans, Stamp, Transaction};
 use failure::Failure;
 use futures_util::future::LocalBoxFuture;
 use planner::Plan;
@@ -101,9 +101,11 @@ impl Plans for Catalogs {
         &'a self,
         txn: TxnId,
         epoch: CatalogEpoch,
-        later: &'a Transaction,
+        later: Stamp,
     ) -> LocalBoxFuture<'a, bool> {
+        let later = self.coordinator.begin_at(later);
         let verdict = async move {
+            let later = &later;
             let (database, draft) = self.sessions.draft_of(txn)?;
             let view = draft.view().filter(|it| it.epoch >= epoch);
             let seen = match view {

@@ -12,13 +12,12 @@
 //! recent, so pieces are compressed here.
 
 use std::borrow::Cow;
+use std::cell::Cell;
 use std::mem;
 
-use base::{Host, Key, Slot, TableId};
+use base::{Host, Instant, Key, Signal, Slot, TableId};
 use bytes::Bytes;
 use protocol::Change;
-
-use crate::{Coordinator, Transaction, TxnError};
 
 /// A piece takes at most this part of a frame, which is 256 KiB.
 const PIECES_TO_A_FRAME: usize = 256;
@@ -36,14 +35,14 @@ pub(crate) struct ChangeLog {
     /// See [`crate::log_numbers`]. It has one before its first piece is written.
     pub number: Option<u64>,
     pieces: u64,
-    unwritten: Vec<u8>,
+    pub unwritten: Vec<u8>,
 }
 
 /// How far a log had got at a savepoint.
 pub(crate) struct LogPosition {
     records: u64,
     pieces: u64,
-    unwritten_bytes: usize,
+    pub unwritten_bytes: usize,
     /// Begins with those bytes, if they have been written since. A rollback undoes that write.
     pub written_since: Option<Bytes>,
 }
@@ -148,35 +147,24 @@ fn compress(piece: &[u8]) -> Option<Bytes> {
     (compressed.len() < piece.len()).then(|| compressed.into_boxed_slice().into())
 }
 
-fn piece_bytes(host: &Host) -> usize {
+pub(crate) fn piece_bytes(host: &Host) -> usize {
     host.limits().frame_bytes / PIECES_TO_A_FRAME
 }
 
-impl Transaction {
-    /// Adds a record to its change log.
-    pub async fn log_change(&mut self, record: &[u8]) -> Result<(), TxnError> {
-        self.log.append(record);
-        if self.log.unwritten.len() >= piece_bytes(&self.shared.host) {
-            Box::pin(self.write_change_log()).await?;
-        }
-        Ok(())
-    }
+/// A thread's block of [numbers for logs](crate::log_numbers).
+#[derive(Default)]
+pub(crate) struct LogNumbers {
+    /// The first and the end of what is left of its block.
+    pub unused: Cell<(u64, u64)>,
+    /// While the next block is being drawn, until when that is waited for.
+    pub deadline: Cell<Option<Instant>>,
+    pub drawn: Signal,
+}
 
-    pub fn has_logged_changes(&self) -> bool {
-        self.log.records > 0
-    }
-
-    pub(crate) async fn write_change_log(&mut self) -> Result<(), TxnError> {
-        if self.log.number.is_none() {
-            self.log.number = Some(Coordinator(self.shared.clone()).next_log_number().await);
-        }
-        let (unwritten, mut longest) = (&self.log.unwritten, None);
-        let recent = self.savepoints.log_positions().rev();
-        for position in recent.take_while(|it| it.written_since.is_none()) {
-            let copy = || Bytes::copy_from_slice(&unwritten[..position.unwritten_bytes]);
-            position.written_since = Some(longest.get_or_insert_with(copy).clone());
-        }
-        let pieces = self.log.take_pieces(&self.shared.host);
-        self.write(pieces).await.map(drop)
+impl LogNumbers {
+    pub fn take(&self) -> Option<u64> {
+        let (first, end) = self.unused.get();
+        self.unused.set((end.min(first + 1), end));
+        (first < end).then_some(first)
     }
 }

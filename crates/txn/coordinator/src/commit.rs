@@ -12,22 +12,17 @@ use base::{SharedCell, Timestamp};
 use commit_machine::{Action, Commit, Doubt, Ending, Event, Premises, Promise, Terms};
 use futures_util::future::{try_join, try_join_all};
 use oracle::{CatalogEpoch, Stamp, Ticket, Unavailable};
-use protocol::{Prepare, Reads, Refusal, WriteBasis};
+use protocol::{Prepare, Reads, WriteBasis};
 
 use crate::commit_driver::{CommitOwner, KEEP_ALIVE_TIMEOUT, ask_to_commit, drive};
 use crate::coordinator::locked_timeout;
+use crate::error::stale_read;
 use crate::read_set::table_tombstones_of;
 use crate::refresh::ReadTracker;
 use crate::scatter::tell_all;
+use crate::transaction::Reach;
 use crate::watches::Watches;
 use crate::{Interruption, Isolation, Transaction, TxnError};
-
-/// What a transaction changed, which decides whether its commit starts an epoch.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Reach {
-    Rows,
-    Catalog,
-}
 
 /// A transaction that has a ticket. Dropping this tells its shards as much as may be said by then.
 pub(crate) struct Committing<'a> {
@@ -268,13 +263,5 @@ impl<Check: AsyncFn(&Transaction) -> Result<(), E>, E: From<TxnError>> CommitOwn
 
     fn await_oracle(&self, answer: impl Future<Output = Event>) -> impl Future<Output = Event> {
         self.committing.await_oracle(answer)
-    }
-}
-
-/// What a shard's refusal means, if it was asked to check a read.
-pub(crate) fn stale_read(refusal: Refusal) -> TxnError {
-    match refusal {
-        Refusal::Conflict(key) => TxnError::StaleRead(key),
-        other => other.into(),
     }
 }

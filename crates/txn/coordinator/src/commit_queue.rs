@@ -7,39 +7,17 @@
 //! turn's outcomes. Each transaction goes back with its outcome, to be freed where it was made.
 
 use std::future;
-use std::rc::Rc;
 
 use base::waiting::Observer;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::blind::PendingCommits;
-use crate::draw_queue::DrawQueue;
+use crate::blind::job::{Job, Outcome, Queued};
+use crate::draws::DrawQueue;
 use crate::gathering::Gathering;
-use crate::{Blind, BlindCommit, BlindError, Coordinator, Timeouts};
+use crate::{Blind, Coordinator, Timeouts};
 
-type Outcome = Result<BlindCommit, BlindError>;
 type WayBack = mpsc::UnboundedSender<Vec<(Job, Outcome)>>;
-
-/// A transaction that has been handed in.
-pub struct Job {
-    pub blind: Blind,
-    pub timeouts: Timeouts,
-    pub observer: Option<Observer>,
-    /// Used only on the client's own thread.
-    answer: oneshot::Sender<Outcome>,
-}
-
-/// The same, on the queue's thread.
-pub struct Queued {
-    pub job: Job,
-    outcomes: Rc<Gathering<(Job, Outcome)>>,
-}
-
-impl Queued {
-    pub fn answer(self, outcome: Outcome) {
-        self.outcomes.send((self.job, outcome));
-    }
-}
 
 /// It holds at most one transaction for each client.
 #[derive(Clone)]

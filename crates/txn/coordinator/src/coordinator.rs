@@ -5,19 +5,19 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use base::{Generation, HashMap, Host, ShardId, SharedCell, SlotRange, Timestamp, TxnId};
+use futures_util::future::LocalBoxFuture;
 use oracle::{CatalogEpoch, Stamp, Unavailable};
 use protocol::{BulkLane, Router};
-use protocol::{KEEP_ALIVE_EVERY, KeepAlive, ToShard, WriteBasis};
+use protocol::{KEEP_ALIVE_EVERY, KeepAlive, ToShard};
 
 use crate::acks::Acks;
 use crate::blind::Waves;
-use crate::commit_queue::Job;
-use crate::draw_queue::DrawQueue;
-use crate::epochs::Plans;
+use crate::blind::job::Job;
+use crate::change_log::LogNumbers;
+use crate::draws::DrawQueue;
 use crate::gathering::Gathering;
 use crate::holds::Holds;
-use crate::log_numbers::LogNumbers;
-use crate::{Interruption, Transaction, TxnError};
+use crate::{Interruption, TxnError};
 
 /// How long a transaction that holds locks waits for the oracle: time enough for a failover.
 const LOCKED_TIMEOUT: Duration = Duration::from_secs(2);
@@ -30,6 +30,12 @@ pub fn locked_timeout(oracle: &oracle::Client) -> Duration {
     }
     let left = LOCKED_TIMEOUT.saturating_sub(oracle.lost_for());
     left.max(crate::commit_driver::KEEP_ALIVE_TIMEOUT)
+}
+
+/// Whoever knows what a thread's transactions have planned. See [`crate::epochs`].
+pub trait Plans {
+    /// Whether all that `txn` has planned since `epoch` suits the snapshot `later` as well.
+    fn suit(&self, txn: TxnId, epoch: CatalogEpoch, later: Stamp) -> LocalBoxFuture<'_, bool>;
 }
 
 #[derive(Clone)]
@@ -76,29 +82,9 @@ impl Coordinator {
         Self(shared)
     }
 
-    /// Starts a transaction that sees all that was acknowledged before this call.
-    pub async fn begin(&self) -> Result<Transaction, TxnError> {
-        let start = self.0.oracle.now().await?;
-        Ok(Transaction::new(&self.0, start, WriteBasis::Snapshot))
-    }
-
-    /// The same, for one that rests on what was read or committed in `generation`. It fails if a
-    /// recovery may have discarded that.
-    pub async fn begin_within(&self, generation: Generation) -> Result<Transaction, TxnError> {
-        let txn = self.begin().await?;
-        self.0.check_generation(generation)?;
-        Ok(txn)
-    }
-
     /// The latest that this coordinator has heard of.
     pub fn generation(&self) -> Generation {
         self.0.oracle.generation()
-    }
-
-    /// Like [`begin`](Self::begin), for a caller that holds locks in another transaction, and so must not wait long.
-    pub async fn begin_beside_locks(&self) -> Result<Transaction, TxnError> {
-        let start = self.0.while_holding_locks(self.0.oracle.now()).await?;
-        Ok(Transaction::new(&self.0, start, WriteBasis::Snapshot))
     }
 
     /// The schema that is most likely in force.

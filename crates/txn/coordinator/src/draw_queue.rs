@@ -6,63 +6,14 @@
 use base::{Timestamp, TxnId};
 use futures_lite::future::or;
 use futures_util::future::try_join_all;
-use protocol::Receipt;
-use smallvec::{SmallVec, smallvec};
+use smallvec::smallvec;
 use tokio::sync::{mpsc, oneshot};
 use types::sequence::Run;
 
+use crate::draws::{Dating, DrawQueue, Drawn, Job, Share, Wants};
 use crate::{AddedRows, Coordinator, Counter, Rank, TxnError};
 
 const MAX_MERGED: usize = 256;
-
-/// How many numbers to draw from each of some sequences, which all differ.
-pub type Wants = SmallVec<[(Counter, u64); 2]>;
-
-pub struct Drawn {
-    /// A timestamp that was issued before any of the numbers was drawn.
-    pub since: Timestamp,
-    /// Present if they were drawn in a wave.
-    pub rank: Option<Rank>,
-    /// For each sequence.
-    pub shares: SmallVec<[Share; 2]>,
-}
-
-#[derive(Clone, Copy)]
-pub struct Share {
-    /// `None` if the sequence has no number left. It has fewer than were wanted, or none, at a limit.
-    pub run: Option<Run>,
-    /// Absent if others had numbers from the same request.
-    pub receipt: Option<Receipt>,
-}
-
-/// Whether [`Drawn::since`] must be recent, which may take a trip to the oracle.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Dating {
-    Any,
-    Recent,
-}
-
-pub(crate) struct Job {
-    pub added_rows: AddedRows,
-    wants: Wants,
-    dating: Dating,
-    answer: oneshot::Sender<Result<Drawn, TxnError>>,
-}
-
-/// It holds at most one job for each client.
-#[derive(Clone)]
-pub struct DrawQueue(mpsc::UnboundedSender<Job>);
-
-impl Job {
-    pub fn is_abandoned(&self) -> bool {
-        self.answer.is_closed()
-    }
-
-    fn may_merge_with(&self, other: &Self) -> bool {
-        let (own, others) = (self.wants.iter(), other.wants.iter());
-        self.dating == other.dating && own.map(|it| &it.0).eq(others.map(|it| &it.0))
-    }
-}
 
 impl Coordinator {
     /// At least one and at most `wanted` of its next numbers, or `None` if it has none left.

@@ -6,23 +6,10 @@
 use std::rc::{Rc, Weak};
 
 use base::TxnId;
-use futures_util::future::LocalBoxFuture;
 use oracle::{CatalogEpoch, Stamp};
-use protocol::WriteBasis;
 
-use crate::coordinator::Shared;
+use crate::coordinator::{Plans, Shared};
 use crate::{Coordinator, Transaction};
-
-/// Whoever knows what a thread's transactions have planned.
-pub trait Plans {
-    /// Whether all that `txn` has planned since `epoch` suits the snapshot of `later` as well.
-    fn suit<'a>(
-        &'a self,
-        txn: TxnId,
-        epoch: CatalogEpoch,
-        later: &'a Transaction,
-    ) -> LocalBoxFuture<'a, bool>;
-}
 
 /// Held by each running statement and each open cursor, whose plan may have yet to read anything.
 #[derive(Clone, Default)]
@@ -60,12 +47,6 @@ impl Shared {
         let Some(plans) = self.plans.borrow().as_ref().and_then(Weak::upgrade) else {
             return false;
         };
-        plans
-            .suit(
-                txn,
-                epoch,
-                &Transaction::new(self, stamp, WriteBasis::Snapshot),
-            )
-            .await
+        plans.suit(txn, epoch, stamp).await
     }
 }

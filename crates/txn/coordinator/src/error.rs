@@ -107,3 +107,11 @@ impl From<SqlError> for TxnError {
         Self::Sql(error)
     }
 }
+
+/// What a shard's refusal means, if it was asked to check a read.
+pub(crate) fn stale_read(refusal: Refusal) -> TxnError {
+    match refusal {
+        Refusal::Conflict(key) => TxnError::StaleRead(key),
+        other => other.into(),
+    }
+}

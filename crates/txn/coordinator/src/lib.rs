@@ -17,6 +17,7 @@
 //! Nothing here is durable. This crate knows nothing of SQL or tables, and never retries anything.
 
 mod acks;
+mod begin;
 mod blind;
 mod cancel;
 mod change_log;
@@ -27,6 +28,7 @@ mod commit_queue;
 mod coordinator;
 mod cursor;
 mod draw_queue;
+mod draws;
 mod early;
 mod epochs;
 mod error;
@@ -39,6 +41,7 @@ mod in_order;
 mod inspect;
 mod local_locks;
 mod log_numbers;
+mod logging;
 mod outwait;
 mod pieces;
 mod predecessor;
@@ -67,16 +70,16 @@ pub use blind::{
 pub use cancel::CancelFlag;
 pub use change_log::{change_log_number, change_log_piece};
 pub use commit_queue::CommitQueue;
-pub use coordinator::Coordinator;
+pub use coordinator::{Coordinator, Plans};
 pub use cursor::{Awaited, Opening};
-pub use draw_queue::{Dating, Drawn, Share, Wants};
+pub use draws::{Counter, Dating, Drawn, Share, Wants};
 pub use early::{EarlyRow, Unproven};
-pub use epochs::{PlanInUse, Plans};
+pub use epochs::PlanInUse;
 pub use error::{Interruption, TxnError};
 pub use fence::LockingReads;
 pub use found::Found;
 pub use local_locks::{Attend, Attendance, Inquiry, LocalLocks, Users, serve_lock_directory};
-pub use oracle::CatalogEpoch;
+pub use oracle::{CatalogEpoch, Stamp};
 pub use predecessor::Predecessor;
 pub use protocol::Jump;
 pub use protocol::gc::table_tombstone;
@@ -87,7 +90,6 @@ pub use protocol::{
 pub use reader::Reader;
 pub use retry_point::RetryPoint;
 pub use scan::{Order, OwnWrites, Pages, Scan};
-pub use sequence::Counter;
 pub use session_locks::{Holdings, SessionLocks};
 pub use snapshot::Isolation;
 pub use statement::Statement;

@@ -2,10 +2,9 @@
 //!
 //! No commit waits long for the counter. While its shard is away, logs are numbered at random.
 
-use std::cell::Cell;
 use std::time::Duration;
 
-use base::{Instant, Signal, TableId};
+use base::TableId;
 use types::sequence::{Position, Progression};
 use types::{Value, key};
 
@@ -14,15 +13,6 @@ use crate::{Coordinator, Counter};
 /// Those that a thread has not used when it stops are never used.
 const BLOCK: u64 = 4096;
 const MAX_WAIT: Duration = Duration::from_millis(500);
-
-#[derive(Default)]
-pub(crate) struct LogNumbers {
-    /// The first and the end of what is left of its block.
-    unused: Cell<(u64, u64)>,
-    /// While the next block is being drawn, until when that is waited for.
-    deadline: Cell<Option<Instant>>,
-    drawn: Signal,
-}
 
 impl Coordinator {
     pub(crate) async fn next_log_number(&self) -> u64 {
@@ -59,13 +49,5 @@ impl Coordinator {
         }
         numbers.deadline.take();
         numbers.drawn.notify();
-    }
-}
-
-impl LogNumbers {
-    fn take(&self) -> Option<u64> {
-        let (first, end) = self.unused.get();
-        self.unused.set((end.min(first + 1), end));
-        (first < end).then_some(first)
     }
 }

@@ -18,11 +18,11 @@ use protocol::{Change, OnConflict, Reads, WriteBasis};
 use types::ColumnSet;
 use types::sequence::Run;
 
-use crate::commit::Reach;
 use crate::cursor::Openings;
 use crate::fence::{Fence, Sights};
 use crate::read_set::{ReadSet, add_table_tombstones};
 use crate::snapshot::Snapshot;
+use crate::transaction::Reach;
 use crate::{Coordinator, Counter, Reader, Transaction, TxnError};
 
 /// What a transaction above READ COMMITTED shares with all of its readers.

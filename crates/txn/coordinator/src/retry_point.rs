@@ -12,8 +12,8 @@ use protocol::OnConflict;
 
 use crate::Transaction;
 use crate::column_read_set::ColumnReadSet;
-use crate::commit::Reach;
 use crate::read_set::ReadSet;
+use crate::transaction::Reach;
 
 /// The earlier reads are copied for each statement, so a transaction with more than this has no retries.
 const MAX_READ_BYTES: usize = 16 << 10;

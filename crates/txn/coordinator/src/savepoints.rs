@@ -9,9 +9,9 @@ use futures_util::future::try_join_all;
 use protocol::{self, Refusal, Rewind, Route, Savepoint, ToShard};
 
 use crate::change_log::LogPosition;
-use crate::commit::Reach;
 use crate::read_set::ReadSet;
 use crate::scatter::across_splits;
+use crate::transaction::Reach;
 use crate::{Interruption, Transaction, TxnError};
 
 const RELEASE_TIMEOUT: Duration = Duration::from_millis(100);

@@ -1,18 +1,11 @@
 //! Moves sequences, which no transaction holds up or takes back.
 
-use base::{Key, Timestamp};
+use base::Timestamp;
 use oracle::Stamp;
 use protocol::{Advance, Advanced, Jump, Motion, Receipt, Retrace};
-use types::sequence::{Position, Progression};
+use types::sequence::Position;
 
-use crate::{Coordinator, TxnError};
-
-/// A sequence: where its position is kept, and how that moves.
-#[derive(Clone, PartialEq, Eq)]
-pub struct Counter {
-    pub key: Key,
-    pub progression: Progression,
-}
+use crate::{Coordinator, Counter, TxnError};
 
 impl Coordinator {
     pub async fn position_of(&self, counter: Counter) -> Result<Position, TxnError> {

@@ -20,7 +20,6 @@ use smallvec::SmallVec;
 use types::{ColumnSet, SqlError, SqlState};
 
 use crate::change_log::ChangeLog;
-use crate::commit::Reach;
 use crate::commit_driver::tell_shards;
 use crate::coordinator::Shared;
 use crate::found::Terms;
@@ -40,6 +39,13 @@ use crate::{Interruption, Isolation, OwnWrites, Pages, Reader, Scan, Statement, 
 const MAX_WRITTEN_TABLES: usize = 16_384;
 /// A larger write gains little by running early, and would lose much by running twice.
 const MAX_EARLY_CHANGES: usize = 64;
+
+/// What a transaction changed, which decides whether its commit starts an epoch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reach {
+    Rows,
+    Catalog,
+}
 
 /// Dropping a transaction, even in the middle of a call, rolls it back. After an error it can only be
 /// dropped, or [rolled back to a savepoint](Self::roll_back_to).

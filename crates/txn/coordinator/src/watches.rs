@@ -11,7 +11,7 @@ use futures_util::future::try_join_all;
 use oracle::Ticket;
 use protocol::{LockIncarnation, Reads, Refusal, RenewWatch, Route, Rows, ToShard, Watch, Watched};
 
-use crate::commit::stale_read;
+use crate::error::stale_read;
 use crate::scatter::across_splits;
 use crate::{Transaction, TxnError};
 

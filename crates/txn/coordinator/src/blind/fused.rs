@@ -24,12 +24,12 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use super::fallback::{self, Fallback};
+use super::job::Queued;
 use super::outcome::{BlindCommit, BlindError, refuse_new_schema};
 use super::pending_commit::{Call, PendingCommit, Share};
 use super::proxies::Proxies;
 use crate::Coordinator;
 use crate::commit_driver::{CommitOwner, ask_to_commit, drive};
-use crate::commit_queue::Queued;
 use crate::coordinator::Shared;
 use crate::gathering::Gathering;
 

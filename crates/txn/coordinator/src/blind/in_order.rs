@@ -9,9 +9,9 @@ use base::waiting::observed_by;
 use futures_lite::future::or;
 use protocol::{WriteBasis, Written};
 
+use super::job::{Job, Queued};
 use super::outcome::{BlindCommit, BlindError, refuse_new_schema};
 use super::write_set::{Blind, echo_in};
-use crate::commit_queue::{Job, Queued};
 use crate::{CancelFlag, Coordinator, Transaction, TxnError};
 
 /// No statement's timer runs here. So one that has a timeout soon goes on to wait as an ordinary transaction.

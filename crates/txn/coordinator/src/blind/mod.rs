@@ -20,10 +20,12 @@ mod fallback;
 mod fused;
 mod group;
 mod in_order;
+pub(crate) mod job;
 mod outcome;
 mod pending_commit;
 mod proxies;
 mod speculation;
+mod wave_leader;
 mod waves;
 mod write_set;
 

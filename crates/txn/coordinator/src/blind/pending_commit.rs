@@ -12,10 +12,10 @@ use rpc::Link;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
+use super::job::Queued;
 use super::proxies::{Delegated, Proxies};
 use super::write_set::echo_in;
 use crate::commit_driver::{KEEP_ALIVE_TIMEOUT, tell_shards};
-use crate::commit_queue::Queued;
 use crate::coordinator::Shared;
 
 /// Most end sooner, and so are never named in a keep-alive. A shard waits many times as long for one.

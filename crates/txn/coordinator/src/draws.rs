@@ -1,0 +1,65 @@
+//! What a session asks of sequences, and what it is given. The [draw queue](crate::draw_queue) does the asking.
+
+use base::{Key, Timestamp};
+use protocol::Receipt;
+use smallvec::SmallVec;
+use tokio::sync::{mpsc, oneshot};
+use types::sequence::{Progression, Run};
+
+use crate::{AddedRows, Rank, TxnError};
+
+/// A sequence: where its position is kept, and how that moves.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Counter {
+    pub key: Key,
+    pub progression: Progression,
+}
+
+/// How many numbers to draw from each of some sequences, which all differ.
+pub type Wants = SmallVec<[(Counter, u64); 2]>;
+
+pub struct Drawn {
+    /// A timestamp that was issued before any of the numbers was drawn.
+    pub since: Timestamp,
+    /// Present if they were drawn in a wave.
+    pub rank: Option<Rank>,
+    /// For each sequence.
+    pub shares: SmallVec<[Share; 2]>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Share {
+    /// `None` if the sequence has no number left. It has fewer than were wanted, or none, at a limit.
+    pub run: Option<Run>,
+    /// Absent if others had numbers from the same request.
+    pub receipt: Option<Receipt>,
+}
+
+/// Whether [`Drawn::since`] must be recent, which may take a trip to the oracle.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Dating {
+    Any,
+    Recent,
+}
+
+pub(crate) struct Job {
+    pub added_rows: AddedRows,
+    pub wants: Wants,
+    pub dating: Dating,
+    pub answer: oneshot::Sender<Result<Drawn, TxnError>>,
+}
+
+/// It holds at most one job for each client.
+#[derive(Clone)]
+pub struct DrawQueue(pub(crate) mpsc::UnboundedSender<Job>);
+
+impl Job {
+    pub fn is_abandoned(&self) -> bool {
+        self.answer.is_closed()
+    }
+
+    pub fn may_merge_with(&self, other: &Self) -> bool {
+        let (own, others) = (self.wants.iter(), other.wants.iter());
+        self.dating == other.dating && own.map(|it| &it.0).eq(others.map(|it| &it.0))
+    }
+}

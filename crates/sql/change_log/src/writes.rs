@@ -11,7 +11,7 @@ use std::sync::Arc;
 use base::Key;
 use catalog::{Oid, Table};
 use changefeed::{Part, Record};
-use coordinator::{Blind, Change, TxnError, Written};
+use coordinator::{Change, TxnError, WriteSet, Written};
 use failure::Failure;
 use planner::{Batch, Events, KeyChanges, Target};
 use types::{Action, Constraints, Mutation, Value, row};
@@ -129,7 +129,7 @@ impl StatementLog<'_, '_> {
 }
 
 /// Logs a template's batch, which frees no key and so needs no ordering.
-pub fn log_blind(target: &Target, batch: &mut Batch, blind: &mut Blind) -> Result<(), TxnError> {
+pub fn log_blind(target: &Target, batch: &mut Batch, blind: &mut WriteSet) -> Result<(), TxnError> {
     if !target.is_logged {
         return Ok(());
     }

@@ -1,6 +1,6 @@
 //! Checks a template against the executor, by running its statement in both ways.
 
-use coordinator::{Blind, Speculation};
+use coordinator::{Speculation, WriteSet};
 use types::{SqlError, Value};
 
 use crate::execute::Tally;
@@ -33,11 +33,11 @@ impl Engine {
         &self,
         invocation: Invocation<'_>,
         (tag, rows): (CommandTag, &LateRows),
-        (before, after): (&Blind, &Blind),
+        (before, after): (&WriteSet, &WriteSet),
         earlier_numbers: &Tally,
     ) {
-        let summary = |tag, rows, blind: &Blind| {
-            let mut changes = Vec::from_iter(blind.changes().map(|it| format!("{it:?}")));
+        let summary = |tag, rows, write_set: &WriteSet| {
+            let mut changes = Vec::from_iter(write_set.changes().map(|it| format!("{it:?}")));
             // The executor cuts so many into batches, each with rounds of its own.
             if changes.len() >= self.executor().settings.max_batch_rows {
                 changes.sort();

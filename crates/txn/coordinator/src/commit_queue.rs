@@ -15,7 +15,7 @@ use crate::blind::PendingCommits;
 use crate::blind::job::{Job, Outcome, Queued};
 use crate::draws::DrawQueue;
 use crate::gathering::Gathering;
-use crate::{Blind, Coordinator, Timeouts};
+use crate::{Coordinator, Timeouts, WriteSet};
 
 type WayBack = mpsc::UnboundedSender<Vec<(Job, Outcome)>>;
 
@@ -42,7 +42,7 @@ impl Coordinator {
                     threads.len() - 1
                 });
                 let now = host.now();
-                Blind::prefetch_all(jobs.iter().map(|it| &it.blind));
+                WriteSet::prefetch_all(jobs.iter().map(|it| &it.write_set));
                 for job in jobs {
                     let outcomes = threads[thread].1.clone();
                     pending.admit(Queued { job, outcomes }, now);
@@ -60,7 +60,7 @@ impl Coordinator {
         (self.0.jobs).replace(Some(Gathering::start(&self.0.host, hand_in)));
         self.0.host.spawn(async move {
             while let Some(outcomes) = came_back.recv().await {
-                Blind::prefetch_all(outcomes.iter().map(|it| &it.0.blind));
+                WriteSet::prefetch_all(outcomes.iter().map(|it| &it.0.write_set));
                 for (job, outcome) in outcomes {
                     let _client_left = job.answer.send(outcome);
                 }
@@ -69,16 +69,16 @@ impl Coordinator {
     }
 
     /// Commits what a speculative transaction has gathered. Drop this, and the outcome is unknown.
-    pub async fn commit_blind(&self, mut blind: Blind, timeouts: Timeouts) -> Outcome {
-        if blind.has_logged_changes() {
-            blind.close_change_log(Box::pin(self.next_log_number()).await, &self.0.host);
+    pub async fn commit_write_set(&self, mut write_set: WriteSet, timeouts: Timeouts) -> Outcome {
+        if write_set.has_logged_changes() {
+            write_set.close_change_log(Box::pin(self.next_log_number()).await, &self.0.host);
         }
         if self.0.jobs.borrow().is_none() {
             self.use_commit_queue(self.open_commit_queue());
         }
         let (answer, outcome) = oneshot::channel();
         (self.0.jobs.borrow().as_ref().expect("it has a queue")).send(Job {
-            blind,
+            write_set,
             timeouts,
             observer: Observer::current(),
             answer,

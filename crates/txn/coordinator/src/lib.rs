@@ -65,7 +65,8 @@ mod views;
 mod watches;
 
 pub use blind::{
-    AddedRows, Blind, BlindCommit, BlindError, Group, Rank, Speculation, Timeouts, Upserts,
+    AddedRows, CommitBatch, Rank, Speculation, Timeouts, Upserts, WriteSet, WriteSetCommit,
+    WriteSetError,
 };
 pub use cancel::CancelFlag;
 pub use change_log::{change_log_number, change_log_piece};

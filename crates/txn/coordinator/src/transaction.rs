@@ -50,41 +50,63 @@ pub(crate) enum Reach {
 /// Dropping a transaction, even in the middle of a call, rolls it back. After an error it can only be
 /// dropped, or [rolled back to a savepoint](Self::roll_back_to).
 pub struct Transaction {
+    /// What all of its coordinator's transactions share.
     pub(crate) shared: Rc<Shared>,
+    /// Its name at the shards, which is the timestamp at which it started.
     pub(crate) id: TxnId,
+    /// Its level. The default one is REPEATABLE READ with [fences](crate::fence).
     pub(crate) isolation: Isolation,
     /// Whether it began at READ COMMITTED, and has since been raised.
     pub(crate) is_raised: bool,
+    /// What it now reads at, with its record of what it has read.
     pub(crate) snapshot: Snapshot,
-    /// The snapshots to which its peeks will return.
+    /// The snapshots to which it will return, while it peeks at later ones to check foreign keys.
     pub(crate) set_aside: Vec<Snapshot>,
-    /// Shards refuse a writer whose start is no longer held.
+    /// Its first snapshot, which it keeps because shards refuse a writer whose start is no longer held.
     first_snapshot: Snapshot,
     /// A timestamp that was issued during its first statement. `None` until there is one.
     pub(crate) began: Option<Timestamp>,
-    /// The first of its runs.
+    /// The name of its first run, if it is a retry, and otherwise its own. The older gets a contested lock.
     pub(crate) seniority: TxnId,
+    /// What its client can still do about a conflict, which decides whether shards keep its locks for a retry.
     pub(crate) on_conflict: OnConflict,
+    /// How long each of its writes may wait for locks.
     pub(crate) lock_timeout: Option<Duration>,
+    /// The roles on whose behalf it takes its locks.
     principals: Principals,
+    /// The roles whose transactions its locks may evict. `None` stands for all.
     evictable: Option<Arc<[u32]>>,
+    /// The savepoints in force, and whether a write or a rollback was left unfinished.
     pub(crate) savepoints: Savepoints,
+    /// Which of its earlier writes its open readers must go on seeing, without its later ones.
     pub(crate) views: OpenViews,
+    /// What else holds locks for its session, such as advisory locks that must still be held when it commits.
     pub(crate) company: Company,
     /// Whether it has locked anything that it has not changed.
     pub(crate) has_row_locks: bool,
+    /// Which version of a row its changes start from.
     pub(crate) write_basis: WriteBasis,
+    /// The running statement at READ COMMITTED, while that may have to be undone and run again.
     pub(crate) statement: Weak<Statement>,
+    /// What it had read before the running statement, until that changes a row.
     pub(crate) retry_point: Weak<RetryPoint>,
+    /// Shared with each running statement and open cursor, whose plans bind its snapshot to their epoch.
     pub(crate) plans_in_use: crate::PlanInUse,
+    /// How the write that is being sent treats stale and locked rows.
     pub(crate) terms: Terms,
+    /// Each range of slots that it has written or locked in, and how many writes that has answered.
     pub(crate) progress: ShardProgress,
     /// The slots of the shard that last refused one of its writes.
     pub(crate) refused_at: Option<SlotRange>,
+    /// What change feeds are to be told of it.
     pub(crate) log: ChangeLog,
+    /// Counts its requests, for EXPLAIN ANALYZE.
     pub(crate) meter: Meter,
+    /// Whether its commit has anything to log.
     pub(crate) has_changed_rows: bool,
+    /// Whether it has changed the catalog.
     pub(crate) reach: Reach,
+    /// The tables and indexes in which its reads must look for its own writes.
     written_tables: SmallVec<[TableId; 4]>,
     /// The transaction of which this is a retry.
     pub(crate) predecessor: Option<Inheritance>,

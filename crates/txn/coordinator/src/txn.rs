@@ -9,7 +9,7 @@ use base::Key;
 use oracle::CatalogEpoch;
 use protocol::{Change, Written};
 
-use crate::{Blind, Interruption, Isolation, Speculation, Transaction, TxnError};
+use crate::{Interruption, Isolation, Speculation, Transaction, TxnError, WriteSet};
 
 pub enum TxnKind<Live, Speculative> {
     Live(Live),
@@ -74,14 +74,14 @@ impl dyn Txn {
 
     /// What has been gathered so far, if it is a speculation.
     #[inline]
-    pub fn write_set(&self) -> Option<&Blind> {
+    pub fn write_set(&self) -> Option<&WriteSet> {
         match self.kind() {
             Live(_) => None,
             Speculative(it) => Some(&it.write_set),
         }
     }
 
-    pub fn write_set_mut(&mut self) -> Option<&mut Blind> {
+    pub fn write_set_mut(&mut self) -> Option<&mut WriteSet> {
         match self.kind_mut() {
             Live(_) => None,
             Speculative(it) => Some(&mut it.write_set),

@@ -36,7 +36,7 @@ pub struct Fused<Changes = Vec<(Key, Change)>> {
     pub changes: Changes,
     pub backdated: Option<Backdated>,
     /// Whether it stands for several transactions, and so may change a row more than once.
-    pub is_group: bool,
+    pub is_batch: bool,
 }
 
 /// Says that some locks must count as held since before their transaction drew its numbers. They are

@@ -6,7 +6,7 @@
 use std::mem;
 
 use base::Key;
-use coordinator::{Blind, TxnError, Upserts};
+use coordinator::{TxnError, Upserts, WriteSet};
 use planner::{
     Batch, Given, Insert, Keys, Method, Mutate, MutateEach, Node, Operator, Template, Upsert,
     Write, WritePlace,
@@ -44,7 +44,7 @@ impl Unexpected {
 pub struct Follower<'a> {
     pub services: Services<'a>,
     pub parameters: &'a Parameters,
-    pub blind: &'a mut Blind,
+    pub write_set: &'a mut WriteSet,
     /// How many rows the commit will bring back for earlier transactions.
     pub earlier_echoes: usize,
 }
@@ -149,7 +149,7 @@ impl Follower<'_> {
         // A later write may depend on there being a row.
         Unexpected::unless(!keys.is_empty())?;
         let mut batch = Batch::default();
-        let echoes = self.earlier_echoes + self.blind.echoes()..;
+        let echoes = self.earlier_echoes + self.write_set.echoes()..;
         for (key, echo) in keys.into_iter().zip(echoes) {
             match (mutate.mutation.echo, &mut outcome.rows) {
                 (Echo::Row, Some(rows)) => rows.push(ChangeBuilder { write }.late_row(&key, echo)?),
@@ -207,9 +207,9 @@ impl Follower<'_> {
             rows.push((admitted, SmallVec::new()));
         }
         if let Some(since) = self.services.take_date_of_draws() {
-            self.blind.backdate(since);
+            self.write_set.backdate(since);
         }
-        if let (Some(each), Upserts::Update) = (&write.blind_method, self.blind.upserts()) {
+        if let (Some(each), Upserts::Update) = (&write.blind_method, self.write_set.upserts()) {
             return rows
                 .iter()
                 .try_for_each(|(new, _)| self.mutate_for(write, each, &new.row.values, outcome));
@@ -275,9 +275,9 @@ impl Follower<'_> {
         if batch.is_empty() {
             return Ok(());
         }
-        change_log::log_blind(&write.target, &mut batch, self.blind)?;
+        change_log::log_blind(&write.target, &mut batch, self.write_set)?;
         let (mut rounds, _parents_are_locked) = batch.into_rounds();
-        Ok(rounds.try_for_each(|round| self.blind.add_round(round))?)
+        Ok(rounds.try_for_each(|round| self.write_set.add_round(round))?)
     }
 }
 

@@ -3,7 +3,7 @@
 
 use std::rc::Rc;
 
-use coordinator::{BlindError, Isolation};
+use coordinator::{Isolation, WriteSetError};
 use planner::Plan;
 
 use super::speculation::SpeculationState;
@@ -64,12 +64,12 @@ impl Session {
     }
 }
 
-pub fn of_commit(error: &BlindError) -> &'static str {
+pub fn of_commit(error: &WriteSetError) -> &'static str {
     match error {
-        BlindError::Round(..) => "one of its transaction's statements failed",
-        BlindError::Mispredicted => "a row was missing, or already there",
-        BlindError::TimedOut => "it waited too long for a lock",
-        BlindError::Overtaken => "another had one of its rows after it drew its numbers",
+        WriteSetError::Round(..) => "one of its transaction's statements failed",
+        WriteSetError::Mispredicted => "a row was missing, or already there",
+        WriteSetError::TimedOut => "it waited too long for a lock",
+        WriteSetError::Overtaken => "another had one of its rows after it drew its numbers",
         _ => "it met a rival, or a change to the schema or the shards",
     }
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use base::{Instant, Timestamp};
 use bytes::Bytes;
-use coordinator::{Blind, BlindError, CatalogEpoch, Speculation, Timeouts, TxnError};
+use coordinator::{CatalogEpoch, Speculation, Timeouts, TxnError, WriteSet, WriteSetError};
 use futures_lite::future::zip;
 use parser::ast::IsolationLevel;
 use planner::Plan;
@@ -123,7 +123,7 @@ impl SpeculationState {
             let track_record = &invocation.prepared.track_record;
             (invocation.session_state.clearance.borrow_mut()).start(engine.host().now());
             let epoch = engine.coordinator().likely_catalog();
-            let write_set = Blind::new(epoch, track_record.upserts(), engine.host().limits());
+            let write_set = WriteSet::new(epoch, track_record.upserts(), engine.host().limits());
             *self = Self::Speculating(Box::new(Bet {
                 speculation: write_set.into(),
                 answers: Vec::with_capacity(4),
@@ -200,11 +200,16 @@ impl SpeculationState {
         let began = has_timeout.then(|| engine.host().now());
         let outcome = match write_set.rounds() {
             // Only a commit would confirm the schema.
-            0 => Err(BlindError::Mispredicted),
-            _ => engine.coordinator().commit_blind(write_set, timeouts).await,
+            0 => Err(WriteSetError::Mispredicted),
+            _ => {
+                engine
+                    .coordinator()
+                    .commit_write_set(write_set, timeouts)
+                    .await
+            }
         };
         let has_drawn = !session_state.blind_draws.borrow().is_empty();
-        if has_drawn && matches!(outcome, Ok(_) | Err(BlindError::OutcomeUnknown(_))) {
+        if has_drawn && matches!(outcome, Ok(_) | Err(WriteSetError::OutcomeUnknown(_))) {
             let draws = session_state.blind_draws.take();
             Box::pin(draws.keep_used(engine.host(), engine.coordinator())).await;
         }
@@ -218,11 +223,11 @@ impl SpeculationState {
                 *echoes = Some(commit.echoes);
                 return Ok(Some(commit.timestamp));
             }
-            Err(BlindError::OutcomeUnknown(known)) => {
+            Err(WriteSetError::OutcomeUnknown(known)) => {
                 *echoes = Some(known);
                 return Err(Failure::of_unknown_blind_commit(has_drawn));
             }
-            Err(BlindError::Overtaken)
+            Err(WriteSetError::Overtaken)
                 if retries < MAX_BACKDATING_RETRIES
                     && !session_state.blind_draws.borrow().is_bleak() =>
             {
@@ -246,24 +251,24 @@ impl SpeculationState {
     /// How to run a transaction again whose blind commit has left no trace. `retries` is
     /// `None` if it may not be tried blind again.
     pub fn after(
-        error: BlindError,
+        error: WriteSetError,
         answers: &[Answer],
         track_record: &TrackRecord,
         retries: Option<u32>,
         has_drawn: bool,
     ) -> Self {
         match (error, retries) {
-            (BlindError::TimedOut, Some(times @ ..MAX_BLIND_RETRIES)) => {
+            (WriteSetError::TimedOut, Some(times @ ..MAX_BLIND_RETRIES)) => {
                 base::rare!("sql: a blind transaction is tried blind again");
                 Self::Reopened(times + 1)
             }
-            (BlindError::Mispredicted, _) => {
+            (WriteSetError::Mispredicted, _) => {
                 track_record.note_miss();
                 Self::Ordinary
             }
             // Its numbers will be given back, so no client may see an error that could show them.
-            (BlindError::Round(..), _) if has_drawn => Self::Ordinary,
-            (BlindError::Round(round, error), _) => Self::replaying(answers, round, error),
+            (WriteSetError::Round(..), _) if has_drawn => Self::Ordinary,
+            (WriteSetError::Round(round, error), _) => Self::replaying(answers, round, error),
             _ => Self::Ordinary,
         }
     }
@@ -287,12 +292,12 @@ impl SpeculationState {
 
 /// Above READ COMMITTED, PostgreSQL fails a transaction that draws a number and then updates a row
 /// behind a writer with a later one. So there the locks that follow a draw are backdated too.
-pub(super) fn must_backdate_all(blind: &Blind, level: Option<IsolationLevel>) -> bool {
+pub(super) fn must_backdate_all(write_set: &WriteSet, level: Option<IsolationLevel>) -> bool {
     level == Some(IsolationLevel::Serializable)
-        || level == Some(IsolationLevel::RepeatableRead) && blind.takes_a_turn()
+        || level == Some(IsolationLevel::RepeatableRead) && write_set.takes_a_turn()
 }
 
-fn backdate_as_a_snapshot_would(write_set: &mut Blind, session_state: &SessionState) {
+fn backdate_as_a_snapshot_would(write_set: &mut WriteSet, session_state: &SessionState) {
     let variables = &session_state.variables;
     let serializable = Some(variables.isolation()).filter(|it| *it == IsolationLevel::Serializable);
     let level = variables.named_isolation().or(serializable);

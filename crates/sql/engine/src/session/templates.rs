@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use coordinator::{Blind, BlindError, CatalogEpoch, Group};
+use coordinator::{CatalogEpoch, CommitBatch, WriteSet, WriteSetError};
 use parser::ast::{Access, IsolationLevel, Sequel, SessionStatement, Statement, TransactionMode};
 use planner::Plan;
 use smallvec::SmallVec;
@@ -38,7 +38,7 @@ pub struct Templated {
     pub(super) epoch: CatalogEpoch,
     earlier_echoes: usize,
     /// From its first write on, with that statement's track record.
-    gathered: Option<(Blind, Rc<TrackRecord>)>,
+    gathered: Option<(WriteSet, Rc<TrackRecord>)>,
     /// Whether the route of any of its statements keeps it out of a batch.
     must_commit_alone: bool,
     answers: SmallVec<[Answer; 4]>,
@@ -60,7 +60,7 @@ struct Call {
 
 /// Whole transactions that have been gathered, in order, and will commit together.
 pub struct Pipeline {
-    group: Group,
+    batch: CommitBatch,
     calls: SmallVec<[Call; 6]>,
     tally: Tally,
     // These are the first transaction's.
@@ -82,9 +82,9 @@ pub enum PipelineOutcome {
 
 impl Pipeline {
     pub fn new(first: Templated) -> Result<Self, Unexpected> {
-        let (blind, track_record) = first.gathered.ok_or(Unexpected)?;
+        let (write_set, track_record) = first.gathered.ok_or(Unexpected)?;
         Ok(Self {
-            group: Group::new(blind),
+            batch: CommitBatch::new(write_set),
             calls: first.calls,
             tally: first.tally,
             must_commit_alone: first.must_commit_alone,
@@ -95,16 +95,16 @@ impl Pipeline {
     }
 
     pub fn push(&mut self, next: Templated) -> Result<(), Unexpected> {
-        let (blind, _) = next.gathered.ok_or(Unexpected)?;
+        let (write_set, _) = next.gathered.ok_or(Unexpected)?;
         Unexpected::unless(!self.must_commit_alone && !next.must_commit_alone)?;
-        Unexpected::unless(self.group.push(blind))?;
+        Unexpected::unless(self.batch.push(write_set))?;
         self.calls.extend(next.calls);
         self.tally = next.tally;
         Ok(())
     }
 
     pub fn catalog_epoch(&self) -> CatalogEpoch {
-        self.group.catalog_epoch()
+        self.batch.catalog_epoch()
     }
 
     /// Whether it must be gathered again, once its numbers have been [drawn](Session::draw_for).
@@ -217,7 +217,7 @@ impl Session {
             block: Block::Idle,
             style: self.session_state.input_style(),
             epoch: self.engine.coordinator().likely_catalog(),
-            earlier_echoes: earlier.map_or(0, |it| it.group.echoes()),
+            earlier_echoes: earlier.map_or(0, |it| it.batch.echoes()),
             gathered: None,
             must_commit_alone: false,
             answers: SmallVec::new(),
@@ -254,12 +254,11 @@ impl Session {
             &crate::engine::parameters_if_suited(&plan, invocation).ok_or(Unexpected)?;
         let permitted = crate::execute::Permitted::blind(plan.clone(), session_state)?;
         let track_record = &prepared.track_record;
-        let (blind, first) = txn.gathered.get_or_insert_with(|| {
-            let blind = Blind::new(txn.epoch, track_record.upserts(), engine.host().limits());
-            (blind, track_record.clone())
-        });
+        let empty = || WriteSet::new(txn.epoch, track_record.upserts(), engine.host().limits());
+        let (write_set, first) =
+            (txn.gathered).get_or_insert_with(|| (empty(), track_record.clone()));
         let is_checked = engine.executor().settings.templates == Templates::Check;
-        let before = is_checked.then(|| (blind.clone(), txn.tally.clone()));
+        let before = is_checked.then(|| (write_set.clone(), txn.tally.clone()));
         let follower = Follower {
             services: Services {
                 executor: engine.executor(),
@@ -271,7 +270,7 @@ impl Session {
                 catalog_reads: None,
             },
             parameters,
-            blind,
+            write_set,
             earlier_echoes: txn.earlier_echoes,
         };
         let draws = &session_state.blind_draws;
@@ -280,18 +279,18 @@ impl Session {
             .tally
             .lend(draws, || follower.follow(&permitted, template))?;
         let is_first_draw = txn.tally.has_stand_ins() && !lacked_numbers;
-        let is_worth_a_try = || blind.may_join_a_wave() || first.forecast.is_worth_a_try();
+        let is_worth_a_try = || write_set.may_join_a_wave() || first.forecast.is_worth_a_try();
         Unexpected::unless(!is_first_draw || is_worth_a_try())?;
         if let Some((before, numbers)) = before.filter(|_| !txn.tally.has_stand_ins()) {
-            engine.check_template(invocation, (tag, &rows), (&before, blind), &numbers);
+            engine.check_template(invocation, (tag, &rows), (&before, write_set), &numbers);
         }
-        if !txn.tally.is_empty() && must_backdate_all(blind, txn.level) {
-            blind.backdate(draws.borrow().since().unwrap_or_default());
+        if !txn.tally.is_empty() && must_backdate_all(write_set, txn.level) {
+            write_set.backdate(draws.borrow().since().unwrap_or_default());
         }
         if txn.block == Block::Idle {
             txn.block = Block::Implicit;
         }
-        let (description, rounds) = (plan.description.clone(), blind.rounds());
+        let (description, rounds) = (plan.description.clone(), write_set.rounds());
         txn.note_call(prepared, origin, tag.rows());
         txn.answers.push(Answer { plan, tag, rounds });
         Ok((tag, rows, Some(description)))
@@ -299,13 +298,13 @@ impl Session {
 
     /// Draws the numbers that `pipeline` lacks.
     pub async fn draw_for(&self, pipeline: Pipeline) -> Result<(), Failure> {
-        let (state, blind) = (&self.session_state, pipeline.group.into_blind());
+        let (state, write_set) = (&self.session_state, pipeline.batch.into_write_set());
         if !state.blind_draws.borrow().is_empty() {
             self.give_back_numbers().await;
         }
         // To wait for a wave is to wait for a lock.
         let may_wait = state.variables.timeouts().lock.is_none();
-        let rows = may_wait.then(|| blind.added_rows());
+        let rows = may_wait.then(|| write_set.added_rows());
         (state.draw_for(
             &pipeline.tally,
             rows.unwrap_or_default(),
@@ -326,8 +325,8 @@ impl Session {
     async fn settle_numbers(
         &mut self,
         (tally, forecast): (&Tally, &Rc<Forecast>),
-        error: Option<&BlindError>,
-        (is_group, may_join_a_wave): (bool, bool),
+        error: Option<&WriteSetError>,
+        (is_batch, may_join_a_wave): (bool, bool),
     ) -> bool {
         let (engine, state) = (&self.engine, &self.session_state);
         let redraws = std::mem::take(&mut self.redraws);
@@ -338,7 +337,7 @@ impl Session {
             _ => MAX_BACKDATING_RETRIES,
         };
         match error {
-            None | Some(BlindError::OutcomeUnknown(_)) => {
+            None | Some(WriteSetError::OutcomeUnknown(_)) => {
                 tally.charge_to(state);
                 state
                     .blind_draws
@@ -346,8 +345,8 @@ impl Session {
                     .keep_used(engine.host(), engine.coordinator())
                     .await;
             }
-            Some(_) if is_group => self.give_back_numbers().await,
-            Some(BlindError::Overtaken) if redraws < max_redraws => {
+            Some(_) if is_batch => self.give_back_numbers().await,
+            Some(WriteSetError::Overtaken) if redraws < max_redraws => {
                 let is_ready = Box::pin(make_ready_to_draw_again(engine, state)).await;
                 self.redraws = if is_ready || may_join_a_wave {
                     redraws + 1
@@ -367,24 +366,21 @@ impl Session {
         pipeline: Pipeline,
         unnamed: Option<Rc<Described>>,
     ) -> PipelineOutcome {
-        let (mut blind, timeouts) = (pipeline.group.into_blind(), self.blind_timeouts());
-        blind.set_rank(self.session_state.blind_draws.borrow().rank());
+        let (mut write_set, timeouts) = (pipeline.batch.into_write_set(), self.blind_timeouts());
+        write_set.set_rank(self.session_state.blind_draws.borrow().rank());
         if self.redraws > 0 {
-            blind.note_redrawn();
+            write_set.note_redrawn();
         }
-        let (is_group, has_timeout) = (blind.is_group(), timeouts.at_most.is_some());
-        let kind = (is_group, blind.may_join_a_wave());
+        let (is_batch, has_timeout) = (write_set.is_batch(), timeouts.at_most.is_some());
+        let kind = (is_batch, write_set.may_join_a_wave());
         let mut transactions = pipeline.calls.chunk_by(|_, next| !next.is_first);
         self.count(transactions.next().unwrap_or_default(), &pipeline.original);
         assert!(
             !pipeline.tally.has_stand_ins(),
             "its numbers have been drawn"
         );
-        let outcome = self
-            .engine
-            .coordinator()
-            .commit_blind(blind, timeouts)
-            .await;
+        let coordinator = self.engine.coordinator();
+        let outcome = coordinator.commit_write_set(write_set, timeouts).await;
         let has_drawn = !self.session_state.blind_draws.borrow().is_empty();
         if has_drawn {
             let numbers = (&pipeline.tally, &pipeline.track_record.forecast);
@@ -403,13 +399,15 @@ impl Session {
                 self.session_state.last_commit.set(Some(commit.timestamp));
                 PipelineOutcome::Committed(commit.echoes)
             }
-            Err(BlindError::OutcomeUnknown(echoes)) if !base::planted!("retry-unknown-outcome") => {
+            Err(WriteSetError::OutcomeUnknown(echoes))
+                if !base::planted!("retry-unknown-outcome") =>
+            {
                 PipelineOutcome::Unknown(echoes, Failure::of_unknown_blind_commit(has_drawn))
             }
             Err(error) => {
                 (self.activity()).leave_fast_path(super::routing::of_commit(&error));
                 self.activity().retry();
-                if is_group && !matches!(error, BlindError::TimedOut) {
+                if is_batch && !matches!(error, WriteSetError::TimedOut) {
                     return PipelineOutcome::Refused;
                 }
                 pipeline.track_record.note_try();

@@ -5,25 +5,27 @@
 
 use protocol::Refusal;
 
-use super::{Blind, BlindError};
+use super::{WriteSet, WriteSetError};
 
 pub enum Fallback {
     /// It is [run in order](super::in_order), and so waits for its locks and reports its first error.
     InOrder,
     /// Its session is told this, and runs it again.
-    Return(BlindError),
+    Return(WriteSetError),
 }
 
-pub fn choose(blind: &Blind, refusal: &Refusal) -> Fallback {
+pub fn choose(write_set: &WriteSet, refusal: &Refusal) -> Fallback {
     Fallback::Return(match refusal {
         // Only a snapshot can vouch that a row is missing, so it takes the plain route.
-        Refusal::Unmatched => BlindError::Mispredicted,
+        Refusal::Unmatched => WriteSetError::Mispredicted,
         // It draws again. Once that is common at its row, it does so in a [wave](super::waves).
-        Refusal::Busy if blind.is_backdated() => BlindError::Overtaken,
+        Refusal::Busy if write_set.is_backdated() => WriteSetError::Overtaken,
         // Its numbers would be stale once it had waited.
-        _ if blind.is_backdated() => BlindError::NeedsSnapshot,
+        _ if write_set.is_backdated() => WriteSetError::NeedsSnapshot,
         // In order, a batch could deadlock where its client could not. It is tried in halves.
-        _ if blind.is_group() && !base::planted!("queue-as-a-group") => BlindError::NeedsSnapshot,
+        _ if write_set.is_batch() && !base::planted!("queue-as-a-group") => {
+            WriteSetError::NeedsSnapshot
+        }
         _ => return Fallback::InOrder,
     })
 }

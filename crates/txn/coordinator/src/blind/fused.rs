@@ -25,7 +25,7 @@ use tokio::sync::oneshot;
 
 use super::fallback::{self, Fallback};
 use super::job::Queued;
-use super::outcome::{BlindCommit, BlindError, refuse_new_schema};
+use super::outcome::{WriteSetCommit, WriteSetError, refuse_new_schema};
 use super::pending_commit::{Call, PendingCommit, Share};
 use super::proxies::Proxies;
 use crate::Coordinator;
@@ -86,7 +86,7 @@ impl PendingCommits {
         let timeouts = &queued.job.timeouts;
         let deadline = now + timeouts.at_most.map_or(TIMEOUT, |it| it.min(TIMEOUT));
         if timeouts.cancel.is_raised() {
-            return queued.answer(Err(BlindError::TimedOut));
+            return queued.answer(Err(WriteSetError::TimedOut));
         }
         match self.shared().oracle.spare_ticket() {
             Some(ticket) => self.launch(PendingCommit::new(queued, ticket, now, deadline)),
@@ -107,7 +107,7 @@ impl PendingCommits {
                 shared.host.now(),
                 deadline,
             )),
-            Ok(Err(_)) => queued.answer(Err(BlindError::NeedsSnapshot)),
+            Ok(Err(_)) => queued.answer(Err(WriteSetError::NeedsSnapshot)),
             Err(timed_out) => queued.answer(Err(timed_out)),
         }
     }
@@ -129,7 +129,7 @@ impl PendingCommits {
         let (router, limits) = (&self.shared().router, self.shared().host.limits());
         let pending = &mut self.slab.borrow_mut()[record];
         let mut routes = SmallVec::<[Route; 16]>::new();
-        for (key, _) in pending.queued.job.blind.rounds.iter().flatten() {
+        for (key, _) in pending.queued.job.write_set.rounds.iter().flatten() {
             if !routes.iter().any(|it| it.slots.contains(key.slot())) {
                 routes.push(router.route(key.slot()));
             }
@@ -145,9 +145,9 @@ impl PendingCommits {
                 part,
             };
             let verb: Fused<SmallVec<[_; 16]>> = request(pending, route, |change| change);
-            let is_batched =
+            let may_post =
                 record < limits.batch_requests && !are_bulky(verb.changes.iter().copied(), limits);
-            let posted = is_batched.then(|| router.post(route, verb, &self.replies, tag));
+            let posted = may_post.then(|| router.post(route, verb, &self.replies, tag));
             let call = match posted.flatten() {
                 Some(link) => Call::Posted(link),
                 None => self.call_in_task(pending, route, tag),
@@ -205,13 +205,15 @@ impl PendingCommits {
             }
             Err(refusal) => {
                 let (shared, pending) = (self.shared(), self.end(record));
-                let (blind, deadline) = (&pending.queued.job.blind, pending.deadline);
-                let Fallback::Return(error) = fallback::choose(blind, &refusal) else {
+                let (write_set, deadline) = (&pending.queued.job.write_set, pending.deadline);
+                let Fallback::Return(error) = fallback::choose(write_set, &refusal) else {
                     return (self.coordinator).run_in_order(pending.into_queued(), deadline);
                 };
-                if matches!(error, BlindError::Overtaken) {
+                if matches!(error, WriteSetError::Overtaken) {
                     let slots = pending.shares[part].route.slots;
-                    shared.waves.note_refusal(blind, slots, shared.host.now());
+                    shared
+                        .waves
+                        .note_refusal(write_set, slots, shared.host.now());
                 }
                 pending.queued.answer(Err(error));
             }
@@ -222,7 +224,7 @@ impl PendingCommits {
         let (rank, ticket, serial) = {
             let pending = &self.slab.borrow()[record];
             (
-                pending.queued.job.blind.rank,
+                pending.queued.job.write_set.rank,
                 pending.commit.ticket(),
                 pending.serial,
             )
@@ -241,7 +243,10 @@ impl PendingCommits {
                 return;
             }
             let Some(loan) = loan else {
-                return this.end(record).queued.answer(Err(BlindError::Overtaken));
+                return this
+                    .end(record)
+                    .queued
+                    .answer(Err(WriteSetError::Overtaken));
             };
             this.slab.borrow_mut()[record].commit.rely_on(loan);
             this.queue_for_decision(record);
@@ -286,9 +291,9 @@ impl PendingCommits {
         let mut pending = self.end(record);
         let echoes = pending.take_echoes();
         pending.queued.answer(match ending {
-            Ending::Committed(timestamp) => Ok(BlindCommit { timestamp, echoes }),
-            Ending::Unknown => Err(BlindError::OutcomeUnknown(echoes)),
-            Ending::Aborted | Ending::Invalidated => Err(BlindError::NeedsSnapshot),
+            Ending::Committed(timestamp) => Ok(WriteSetCommit { timestamp, echoes }),
+            Ending::Unknown => Err(WriteSetError::OutcomeUnknown(echoes)),
+            Ending::Aborted | Ending::Invalidated => Err(WriteSetError::NeedsSnapshot),
         });
     }
 
@@ -308,7 +313,7 @@ impl PendingCommits {
                 late.extend(pending.has_timed_out(now).then_some(record));
             }
             for record in late {
-                self.end(record).queued.answer(Err(BlindError::TimedOut));
+                self.end(record).queued.answer(Err(WriteSetError::TimedOut));
             }
         }
         self.is_sweeping.set(false);
@@ -341,13 +346,13 @@ fn request<'a, T, Changes: FromIterator<T>>(
     route: Route,
     take: impl Fn(&'a (Key, Change)) -> T,
 ) -> Fused<Changes> {
-    let changes = pending.queued.job.blind.rounds.iter().flatten();
+    let changes = pending.queued.job.write_set.rounds.iter().flatten();
     let here = changes.filter(|(key, _)| route.slots.contains(key.slot()));
     Fused {
         txn: pending.commit.txn(),
         seniority: pending.seniority,
         changes: here.map(take).collect(),
-        backdated: pending.queued.job.blind.backdated_in(route.slots),
-        is_group: pending.queued.job.blind.is_group(),
+        backdated: pending.queued.job.write_set.backdated_in(route.slots),
+        is_batch: pending.queued.job.write_set.is_batch(),
     }
 }

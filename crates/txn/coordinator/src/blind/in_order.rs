@@ -10,8 +10,8 @@ use futures_lite::future::or;
 use protocol::{WriteBasis, Written};
 
 use super::job::{Job, Queued};
-use super::outcome::{BlindCommit, BlindError, refuse_new_schema};
-use super::write_set::{Blind, echo_in};
+use super::outcome::{WriteSetCommit, WriteSetError, refuse_new_schema};
+use super::write_set::{WriteSet, echo_in};
 use crate::{CancelFlag, Coordinator, Transaction, TxnError};
 
 /// No statement's timer runs here. So one that has a timeout soon goes on to wait as an ordinary transaction.
@@ -32,26 +32,28 @@ impl Coordinator {
     async fn commit_in_order(
         &self,
         Job {
-            blind, timeouts, ..
+            write_set,
+            timeouts,
+            ..
         }: &mut Job,
         deadline: Instant,
-    ) -> Result<BlindCommit, BlindError> {
+    ) -> Result<WriteSetCommit, WriteSetError> {
         base::rare!("txn: a blind transaction is run in order");
         let deadline = match timeouts.at_most {
             Some(_) => deadline.min(self.0.host.now() + MAX_UNTIMED_WAIT),
             None => deadline,
         };
-        let writing = self.before(deadline, &timeouts.cancel, self.write_in_order(blind));
+        let writing = self.before(deadline, &timeouts.cancel, self.write_in_order(write_set));
         let (transaction, written) = writing.await??;
         let committed = transaction.commit_checked(async |_| refuse_new_schema());
         let echoes = || written.iter().filter_map(echo_in).collect();
         match committed.await {
-            Ok(Some(timestamp)) => Ok(BlindCommit {
+            Ok(Some(timestamp)) => Ok(WriteSetCommit {
                 timestamp,
                 echoes: echoes(),
             }),
-            Err(TxnError::OutcomeUnknown) => Err(BlindError::OutcomeUnknown(echoes())),
-            Ok(None) | Err(_) => Err(BlindError::NeedsSnapshot),
+            Err(TxnError::OutcomeUnknown) => Err(WriteSetError::OutcomeUnknown(echoes())),
+            Ok(None) | Err(_) => Err(WriteSetError::NeedsSnapshot),
         }
     }
 
@@ -59,21 +61,21 @@ impl Coordinator {
     /// schema, and makes each leader show by its lease that it is not out of date.
     async fn write_in_order(
         &self,
-        blind: &mut Blind,
-    ) -> Result<(Transaction, Vec<Written>), BlindError> {
+        write_set: &mut WriteSet,
+    ) -> Result<(Transaction, Vec<Written>), WriteSetError> {
         let start = self.0.oracle.now().await.ok();
-        let start = start.filter(|start| start.catalog == blind.catalog);
-        let start = start.ok_or(BlindError::NeedsSnapshot)?;
+        let start = start.filter(|start| start.catalog == write_set.catalog);
+        let start = start.ok_or(WriteSetError::NeedsSnapshot)?;
         let mut transaction = Transaction::new(&self.0, start, WriteBasis::Blind);
-        transaction.log = blind.log.clone();
+        transaction.log = write_set.log.clone();
         let mut written = Vec::new();
-        for (place, changes) in mem::take(&mut blind.rounds).into_iter().enumerate() {
+        for (place, changes) in mem::take(&mut write_set.rounds).into_iter().enumerate() {
             match transaction.write(changes).await {
                 Ok(answers) => written.extend(answers),
                 Err(error @ (TxnError::Sql(_) | TxnError::Duplicate(_))) => {
-                    return Err(BlindError::Round(place, error));
+                    return Err(WriteSetError::Round(place, error));
                 }
-                Err(_) => return Err(BlindError::NeedsSnapshot),
+                Err(_) => return Err(WriteSetError::NeedsSnapshot),
             }
         }
         Ok((transaction, written))
@@ -84,10 +86,10 @@ impl Coordinator {
         deadline: Instant,
         cancel: &CancelFlag,
         work: F,
-    ) -> Result<F::Output, BlindError> {
+    ) -> Result<F::Output, WriteSetError> {
         let expiry = async {
             or(self.0.host.sleep_until(deadline), cancel.raised()).await;
-            Err(BlindError::TimedOut)
+            Err(WriteSetError::TimedOut)
         };
         or(async { Ok(work.await) }, expiry).await
     }

@@ -5,15 +5,15 @@ use std::rc::Rc;
 use base::waiting::Observer;
 use tokio::sync::oneshot;
 
-use super::Blind;
-use super::outcome::{BlindCommit, BlindError, Timeouts};
+use super::WriteSet;
+use super::outcome::{Timeouts, WriteSetCommit, WriteSetError};
 use crate::gathering::Gathering;
 
-pub type Outcome = Result<BlindCommit, BlindError>;
+pub type Outcome = Result<WriteSetCommit, WriteSetError>;
 
 /// A transaction that has been handed in.
 pub struct Job {
-    pub blind: Blind,
+    pub write_set: WriteSet,
     pub timeouts: Timeouts,
     pub observer: Option<Observer>,
     /// Used only on the client's own thread.

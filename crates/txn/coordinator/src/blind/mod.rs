@@ -16,9 +16,9 @@
 //! One that has drawn a number after a change has its locks [backdated](protocol::Backdated). It cannot
 //! be committed in order, since its numbers would be stale once it had waited.
 
+mod batch;
 mod fallback;
 mod fused;
-mod group;
 mod in_order;
 pub(crate) mod job;
 mod outcome;
@@ -29,9 +29,9 @@ mod wave_leader;
 mod waves;
 mod write_set;
 
+pub use self::batch::CommitBatch;
 pub(crate) use self::fused::PendingCommits;
-pub use self::group::Group;
-pub use self::outcome::{BlindCommit, BlindError, Timeouts};
+pub use self::outcome::{Timeouts, WriteSetCommit, WriteSetError};
 pub use self::speculation::Speculation;
 pub(crate) use self::waves::Waves;
-pub use self::write_set::{AddedRows, Blind, Rank, Upserts};
+pub use self::write_set::{AddedRows, Rank, Upserts, WriteSet};

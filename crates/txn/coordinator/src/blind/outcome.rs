@@ -15,15 +15,15 @@ pub struct Timeouts {
     pub cancel: Arc<CancelFlag>,
 }
 
-pub struct BlindCommit {
+pub struct WriteSetCommit {
     pub timestamp: Timestamp,
     /// The rows that were sent back, in the order of their changes.
     pub echoes: Vec<Bytes>,
 }
 
-/// After each of these but [`BlindError::OutcomeUnknown`], the transaction has left no trace.
+/// After each of these but [`WriteSetError::OutcomeUnknown`], the transaction has left no trace.
 #[derive(Debug)]
-pub enum BlindError {
+pub enum WriteSetError {
     /// The rounds before this one succeed, and it fails.
     Round(usize, TxnError),
     /// A change did not find what was expected, so it must be run as an ordinary transaction.
@@ -34,7 +34,7 @@ pub enum BlindError {
     NeedsSnapshot,
     /// It waited too long, most likely for a lock, or was cancelled. It can be run again either way.
     TimedOut,
-    /// With the [echoes](BlindCommit::echoes) that hold if it has committed.
+    /// With the [echoes](WriteSetCommit::echoes) that hold if it has committed.
     OutcomeUnknown(Vec<Bytes>),
 }
 

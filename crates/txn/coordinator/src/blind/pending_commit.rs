@@ -61,9 +61,9 @@ pub enum Call {
 impl PendingCommit {
     pub fn new(queued: Queued, ticket: Ticket, now: Instant, deadline: Instant) -> Self {
         let terms = Terms {
-            planned: Some(queued.job.blind.catalog),
+            planned: Some(queued.job.write_set.catalog),
             changes_catalog: false,
-            gap: queued.job.blind.log.gap(),
+            gap: queued.job.write_set.log.gap(),
         };
         Self {
             queued,
@@ -82,7 +82,7 @@ impl PendingCommit {
 
     /// Leaves the locks on hot parents to their proxies.
     pub fn delegate(&mut self, proxies: &Rc<Proxies>) {
-        self.delegated = proxies.delegate(&mut self.queued.job.blind, self.since);
+        self.delegated = proxies.delegate(&mut self.queued.job.write_set, self.since);
         for Delegated { proxy, .. } in &self.delegated {
             self.commit.rely_on(&proxy.loan);
         }
@@ -90,8 +90,10 @@ impl PendingCommit {
 
     /// The transaction with all of its locks, to be run in order.
     pub fn into_queued(mut self) -> Queued {
-        let blind = &mut self.queued.job.blind;
-        self.delegated.into_iter().for_each(|it| it.put_back(blind));
+        let write_set = &mut self.queued.job.write_set;
+        self.delegated
+            .into_iter()
+            .for_each(|it| it.put_back(write_set));
         self.queued
     }
 
@@ -111,15 +113,16 @@ impl PendingCommit {
         written: &[Written],
         prepared: Prepared,
     ) -> Action {
-        let (Share { route, call }, blind) = (&mut self.shares[share], &self.queued.job.blind);
+        let (Share { route, call }, write_set) =
+            (&mut self.shares[share], &self.queued.job.write_set);
         let was_over = matches!(std::mem::replace(call, Call::Over), Call::Over);
         assert!(
             !was_over,
             "{:?}: a share is answered twice",
             self.commit.txn()
         );
-        if blind.echoes > 0 {
-            let changes = blind.rounds.iter().flatten().enumerate();
+        if write_set.echoes > 0 {
+            let changes = write_set.rounds.iter().flatten().enumerate();
             let here = changes.filter(|(_, (key, _))| route.slots.contains(key.slot()));
             let echo = |((place, _), it): ((usize, _), &Written)| Some((place, echo_in(it)?));
             self.echoes.extend(here.zip(written).filter_map(echo));
@@ -159,7 +162,7 @@ impl PendingCommit {
 
     /// Tells its shards as much as may be said by now of how it has ended.
     pub fn release(&mut self, shared: &Shared) {
-        (self.queued.job.blind.rank).inspect(|rank| shared.waves.note_ended(*rank));
+        (self.queued.job.write_set.rank).inspect(|rank| shared.waves.note_ended(*rank));
         self.stop_keeping_alive(shared);
         tell_shards(&shared.router, self.commit.finish(), self.slots());
     }

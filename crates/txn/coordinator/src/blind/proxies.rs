@@ -18,7 +18,7 @@ use oracle::SPARE_LIFE;
 use protocol::{Backdated, Change, Fused};
 use smallvec::SmallVec;
 
-use super::Blind;
+use super::WriteSet;
 use crate::commit_driver::{drive, tell_shards};
 use crate::coordinator::Shared;
 
@@ -73,15 +73,19 @@ impl Proxies {
         })
     }
 
-    /// Takes out of `blind` the locks that proxies hold.
-    pub fn delegate(self: &Rc<Self>, blind: &mut Blind, now: Instant) -> SmallVec<[Delegated; 1]> {
+    /// Takes out of `write_set` the locks that proxies hold.
+    pub fn delegate(
+        self: &Rc<Self>,
+        write_set: &mut WriteSet,
+        now: Instant,
+    ) -> SmallVec<[Delegated; 1]> {
         let (mut delegated, mut place) = (SmallVec::new(), 0);
-        if blind.has_row_locks {
+        if write_set.has_row_locks {
             return delegated;
         }
-        for (round, changes) in blind.rounds.iter_mut().enumerate() {
+        for (round, changes) in write_set.rounds.iter_mut().enumerate() {
             changes.retain(|(key, change)| {
-                let backdated = blind.backdated.as_mut().filter(|it| place < it.count);
+                let backdated = write_set.backdated.as_mut().filter(|it| place < it.count);
                 let is_in_time = |it: &Rc<Proxy>| backdated.iter().all(|own| it.since <= own.since);
                 let proxy = change.is_key_share().then(|| self.proxy_for(key, now));
                 let Some(proxy) = proxy.flatten().filter(is_in_time) else {
@@ -159,7 +163,7 @@ impl Proxy {
         let (txn, slots) = (TxnId(ticket.0), SlotRange::only(parent.slot()));
         let since = Timestamp(ticket.0.0.saturating_sub(SPARE_LIFE.as_nanos() as u64));
         let verb = Fused {
-            is_group: false,
+            is_batch: false,
             txn,
             seniority: txn,
             changes: vec![(parent.clone(), Change::KEY_SHARE)],
@@ -204,8 +208,8 @@ impl Drop for Proxy {
 
 impl Delegated {
     /// For a transaction that must take all of its locks itself after all.
-    pub fn put_back(self, blind: &mut Blind) {
-        assert!(!blind.is_backdated(), "a lock would lose its date");
-        blind.rounds[self.round].push((self.parent, Change::KEY_SHARE));
+    pub fn put_back(self, write_set: &mut WriteSet) {
+        assert!(!write_set.is_backdated(), "a lock would lose its date");
+        write_set.rounds[self.round].push((self.parent, Change::KEY_SHARE));
     }
 }

@@ -21,7 +21,7 @@ use base::{HashMap, Instant, Key, SharedCell, Signal, SlotRange, TxnId};
 use commit_machine::Loan;
 use oracle::Ticket;
 
-use super::{AddedRows, Blind, Rank};
+use super::{AddedRows, Rank, WriteSet};
 use crate::draws::Job;
 
 /// A row is crowded once so many backdated additions to it have been refused within [`CROWD_TIME`],
@@ -58,8 +58,8 @@ pub(super) enum Member {
 }
 
 impl Waves {
-    /// Notes that the shard with `slots` would not backdate the locks of `blind`.
-    pub fn note_refusal(&self, blind: &Blind, slots: SlotRange, now: Instant) {
+    /// Notes that the shard with `slots` would not backdate the locks of `write_set`.
+    pub fn note_refusal(&self, write_set: &WriteSet, slots: SlotRange, now: Instant) {
         let (refusals, crowded) = (
             &mut *self.refusals.borrow_mut(),
             &mut *self.crowded.borrow_mut(),
@@ -69,14 +69,14 @@ impl Waves {
             crowded.retain(|_, until| *until > now);
             self.counted_until.set(now + CROWD_TIME);
         }
-        for row in blind
+        for row in write_set
             .added_rows()
             .into_iter()
             .filter(|it| slots.contains(it.slot()))
         {
             let count = refusals.entry(row.clone()).or_default();
             *count += 1;
-            if *count >= CROWD || blind.has_redrawn {
+            if *count >= CROWD || write_set.has_redrawn {
                 crowded.insert(row, now + CROWD_TIME);
             }
         }

@@ -21,7 +21,7 @@ pub(super) const NEEDS_SNAPSHOT: TxnError = TxnError::Interrupted(Interruption::
 
 /// The changes of a whole transaction, each of which is expected to find its row.
 #[derive(Clone)]
-pub struct Blind {
+pub struct WriteSet {
     /// The schema that they were planned for.
     pub(super) catalog: CatalogEpoch,
     /// Each holds the changes that an ordinary transaction would have sent together.
@@ -34,7 +34,7 @@ pub struct Blind {
     /// Which of its locks must count as held since before it drew its numbers.
     pub(super) backdated: Option<Backdated>,
     /// Whether it stands for several transactions.
-    pub(super) is_group: bool,
+    pub(super) is_batch: bool,
     /// True if it takes explicit row locks. These can conflict with a proxy's lock on a parent, so it uses no proxy.
     pub(super) has_row_locks: bool,
     /// Its place in a wave, if it has drawn its numbers in one.
@@ -64,7 +64,7 @@ pub struct Rank {
     pub(crate) place: usize,
 }
 
-impl Blind {
+impl WriteSet {
     /// An empty one, for changes that are planned for the schema of that epoch.
     pub fn new(catalog: CatalogEpoch, upserts: Upserts, limits: Limits) -> Self {
         Self {
@@ -74,7 +74,7 @@ impl Blind {
             room_bytes: limits.piece_bytes,
             upserts,
             backdated: None,
-            is_group: false,
+            is_batch: false,
             has_row_locks: false,
             rank: None,
             has_redrawn: false,
@@ -140,8 +140,8 @@ impl Blind {
     }
 
     /// Whether it stands for several transactions.
-    pub fn is_group(&self) -> bool {
-        self.is_group
+    pub fn is_batch(&self) -> bool {
+        self.is_batch
     }
 
     /// In the order in which they take effect.

@@ -19,12 +19,12 @@ pub async fn fused(
         seniority,
         changes,
         backdated,
-        is_group,
+        is_batch,
     }: Fused,
 ) -> Result<(Vec<Written>, Preparing), Refusal> {
     // A lone one's backdated locks would be refused once an elder had committed.
-    if is_group || backdated.is_none() {
-        let patience = if is_group {
+    if is_batch || backdated.is_none() {
+        let patience = if is_batch {
             Patience::Lasting
         } else {
             Patience::Brief
@@ -68,7 +68,7 @@ pub async fn fused(
             )
         }
         None => {
-            let wrote = write_rows(&leader, write, IfLocked::Refuse, backdated, is_group).await?;
+            let wrote = write_rows(&leader, write, IfLocked::Refuse, backdated, is_batch).await?;
             (wrote.progress, wrote.written)
         }
     };

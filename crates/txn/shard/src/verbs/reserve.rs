@@ -37,7 +37,7 @@ impl Writer<'_> {
                 return None;
             }
             // It may add to the row again. Its prepare, which follows at once, makes one of them all.
-            WriteBasis::Blind if self.is_group => Adder::Beside,
+            WriteBasis::Blind if self.is_batch => Adder::Beside,
             WriteBasis::Blind => Adder::Committing,
             WriteBasis::Newest | WriteBasis::Snapshot if is_reservable => Adder::Beside,
             WriteBasis::Newest | WriteBasis::Snapshot | WriteBasis::Peek | WriteBasis::Standing => {

@@ -53,8 +53,8 @@ pub(super) struct Writer<'a> {
     /// When it stops deferring to searches that may not want its rows, once it has begun to.
     pub brief_deferral_ends: Cell<Option<Instant>>,
     pub has_met_newer: Cell<bool>,
-    /// See [`protocol::Fused::is_group`].
-    pub is_group: bool,
+    /// See [`protocol::Fused::is_batch`].
+    pub is_batch: bool,
     backdated: Option<Backdated>,
     is_backdating: Cell<bool>,
 }
@@ -69,7 +69,7 @@ pub async fn write_rows(
     mut request: Write,
     if_locked: IfLocked,
     backdated: Option<Backdated>,
-    is_group: bool,
+    is_batch: bool,
 ) -> Result<Wrote, Refusal> {
     let participant = find_or_enlist(leader, request.caller, request.write_basis)
         .map_err(|lost| leader.refusals.recall(request.caller, 1).unwrap_or(lost))?;
@@ -87,7 +87,7 @@ pub async fn write_rows(
     }
     participant.describe(&mut request);
     let mut writer = Writer::new((leader, &participant), progress, &mut request, if_locked);
-    writer.is_group = is_group;
+    writer.is_batch = is_batch;
     writer.backdated = backdated;
     let outcome = match request.savepoints {
         Some(_) => Box::pin(writer.change_rows_under_a_savepoint(request.changes)).await,
@@ -198,7 +198,7 @@ impl<'a> Writer<'a> {
             brief_deferral_ends: Cell::default(),
             // An earlier leader may have made some of the changes.
             has_met_newer: (!participant.state().last_write.rows.is_empty()).into(),
-            is_group: false,
+            is_batch: false,
             backdated: None,
             is_backdating: Cell::default(),
         }

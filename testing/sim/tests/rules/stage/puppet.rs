@@ -159,7 +159,7 @@ impl<'a> Puppet<'a> {
 
     pub fn fused(&self, account: Account, amount: i64) -> Fused {
         Fused {
-            is_group: false,
+            is_batch: false,
             backdated: None,
             txn: self.id,
             seniority: self.id,

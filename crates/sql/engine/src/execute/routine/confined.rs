@@ -11,7 +11,7 @@
 use std::rc::{Rc, Weak};
 
 use catalog::{Catalog, Computed, Database, Interpreter, Oid, Routine};
-use coordinator::{Blind, Speculation};
+use coordinator::{Speculation, WriteSet};
 use planner::{Plan, PlanContext};
 use types::{Columns, Operation, Service, SqlError, SqlState, Type, Value};
 
@@ -61,7 +61,7 @@ impl Columns for Confined<'_> {
         })?;
         // It must read nothing, which a speculation cannot.
         let epoch = executor.coordinator.likely_catalog();
-        let mut txn = Speculation::from(Blind::new(
+        let mut txn = Speculation::from(WriteSet::new(
             epoch,
             Default::default(),
             executor.host.limits(),

@@ -4,7 +4,7 @@ use std::mem;
 
 use base::Key;
 use bytes::Bytes;
-use coordinator::{Blind, Change, Written};
+use coordinator::{Change, WriteSet, Written};
 use planner::{Batch, Keys, Mutate, MutateEach, Node, Rewrite};
 use types::{Echo, SqlError, Value, key};
 
@@ -131,7 +131,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
 
     /// In a speculative transaction, says that the rows that it has just changed will come later.
     async fn promise(&mut self, keys: &[Key]) -> Result<(), Failure> {
-        let end = self.cx.txn().await.write_set().map_or(0, Blind::echoes);
+        let end = self.cx.txn().await.write_set().map_or(0, WriteSet::echoes);
         let rows = keys.iter().zip(end - keys.len()..);
         let rows = rows.map(|(key, echo)| self.builder().late_row(key, echo));
         let rows = LateRows(rows.collect::<Result<_, _>>()?);

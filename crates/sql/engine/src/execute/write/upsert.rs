@@ -11,7 +11,7 @@ use base::{HashSet, Key};
 use binder::Resolution;
 use bytes::Bytes;
 use catalog::Index;
-use coordinator::{Aim, Blind, Change, Isolation, Mode, TxnError, Upserts, Written};
+use coordinator::{Aim, Change, Isolation, Mode, TxnError, Upserts, WriteSet, Written};
 use planner::{Batch, Upsert};
 use types::{SqlError, SqlState, row};
 
@@ -57,7 +57,7 @@ type Outcomes = Vec<(usize, Row)>;
 
 impl<'a, S: RowSink> Writer<'a, '_, S> {
     pub(super) async fn upsert(&mut self, upsert: &Upsert, rows: Vec<Row>) -> Result<(), Failure> {
-        let expected = self.cx.txn().await.write_set().map(Blind::upserts);
+        let expected = self.cx.txn().await.write_set().map(WriteSet::upserts);
         if let (Some(each), Some(Upserts::Update)) = (&self.write.blind_method, expected) {
             for values in rows {
                 let proposed = self.builder().admit(self.cx.services(), values)?;

@@ -1,27 +1,27 @@
-//! Commits a run of one client's blind transactions as one, which is a *group*.
+//! Commits a run of one client's blind transactions as one, which is a *batch*.
 //!
-//! A group has one ticket, one message to each shard and one decision, so all of it commits or none.
+//! A batch has one ticket, one message to each shard and one decision, so all of it commits or none.
 //! That is a history which the client could have had anyway: each transaction succeeds, in order, with
-//! no other in between. A group is only tried at once. If it fails it has left no trace, and says
+//! no other in between. A batch is only tried at once. If it fails it has left no trace, and says
 //! nothing of any one transaction. In order it would hold one transaction's locks while it queued for
 //! the next one's, and so could deadlock where its client could not.
 //!
-//! A change feed must show each transaction by itself, so one that has a change log joins no group.
-//! Before the cluster keeps such logs, a feed has only the one version that a group stores of each row.
-//! A group then ends before a transaction that would overwrite an earlier one's.
+//! A change feed must show each transaction by itself, so one that has a change log joins no batch.
+//! Before the cluster keeps such logs, a feed has only the one version that a batch stores of each row.
+//! A batch then ends before a transaction that would overwrite an earlier one's.
 
 use base::{HashMap, Key};
 use oracle::CatalogEpoch;
 use protocol::{Backdated, Change};
 use types::Echo;
 
-use super::write_set::{Blind, takes_a_turn};
+use super::write_set::{WriteSet, takes_a_turn};
 
 const MAX_CHANGES: usize = 1024;
 
 /// One or more blind transactions, in order.
-pub struct Group {
-    merged: Blind,
+pub struct CommitBatch {
+    merged: WriteSet,
     /// Empty until there is a second transaction.
     uses: HashMap<Key, Use>,
     changes: usize,
@@ -48,8 +48,8 @@ impl Use {
     }
 }
 
-impl Group {
-    pub fn new(first: Blind) -> Self {
+impl CommitBatch {
+    pub fn new(first: WriteSet) -> Self {
         Self {
             changes: first.changes().count(),
             merged: first,
@@ -67,7 +67,7 @@ impl Group {
     }
 
     /// Returns false, and stays as it was, if `next` cannot go with the others.
-    pub fn push(&mut self, next: Blind) -> bool {
+    pub fn push(&mut self, next: WriteSet) -> bool {
         if self.merged.has_logged_changes() || next.has_logged_changes() {
             return false;
         }
@@ -89,13 +89,13 @@ impl Group {
             return false;
         }
         note_uses(&mut self.uses, &next);
-        let Blind {
+        let WriteSet {
             rounds,
             echoes,
             catalog: _,
             room_bytes: _,
             upserts: _,
-            is_group: _,
+            is_batch: _,
             rank: _,
             has_redrawn: _,
             log: _,
@@ -122,7 +122,7 @@ impl Group {
         }
         self.merged.echoes += echoes;
         self.merged.room_bytes -= bytes;
-        self.merged.is_group = true;
+        self.merged.is_batch = true;
         true
     }
 
@@ -133,13 +133,13 @@ impl Group {
         loose.any(|(_, change)| Use::of(change) == Use::Addition && takes_a_turn(change))
     }
 
-    pub fn into_blind(self) -> Blind {
+    pub fn into_write_set(self) -> WriteSet {
         self.merged
     }
 }
 
-fn note_uses(uses: &mut HashMap<Key, Use>, blind: &Blind) {
-    for (key, change) in blind.changes() {
+fn note_uses(uses: &mut HashMap<Key, Use>, write_set: &WriteSet) {
+    for (key, change) in write_set.changes() {
         let kind = Use::of(change);
         let known = uses.entry(key.clone()).or_insert(kind);
         if *known != kind {

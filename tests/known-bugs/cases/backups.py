@@ -289,3 +289,43 @@ def a_follower_outlasts_a_reset_of_its_manifests_upload(db):
     with follower(db, "s3://bucket/one") as process:
         until(lambda: "following" in process.said() or process.poll() is not None, 60)
         expect(bucket.resets == 0 and "following" in process.said(), f"it said: {process.said()}")
+
+
+class StallingCall(BucketCall):
+    """Answers the first upload of each file as S3 answers one that has stalled."""
+
+    def is_refused(self):
+        if self.command == "PUT" and self.path not in self.server.stalled:
+            self.server.stalled.add(self.path)
+            self.answer(400, b"<Error><Code>RequestTimeout</Code></Error>")
+            return True
+
+
+@case("promise", control=False, coordinators=1)
+def a_backup_repeats_an_upload_that_s3_has_timed_out(db):
+    bucket = Bucket()
+    bucket.RequestHandlerClass, bucket.stalled = StallingCall, set()
+    db.session()("CREATE TABLE t AS SELECT 1 AS n")
+    done = db.command("backup", "--to", "s3://bucket/one")
+    expect(done.returncode == 0, f"it said: {done.stderr}")
+    expect(len(bucket.stalled) > 1 and bucket.stalled == bucket.objects.keys(), f"of {bucket.stalled} it stored {list(bucket.objects)}")
+
+
+class MismatchingCall(BucketCall):
+    """No If-Match succeeds, as when a proxy has weakened the store's ETags."""
+
+    def is_refused(self):
+        if "If-Match" in self.headers:
+            self.server.refusals += 1
+            self.answer(412, b"<Error><Code>PreconditionFailed</Code></Error>")
+            return True
+
+
+@case("hang", control=False, coordinators=1)
+def a_follower_ends_with_a_hint_if_its_stores_etags_never_match(db):
+    bucket = Bucket()
+    bucket.RequestHandlerClass = MismatchingCall
+    with follower(db, "s3://bucket/one") as process:
+        until(lambda: process.poll() is not None, 25)
+        expect(process.poll() == 1 and "AWS_CONDITIONAL_PUT=disabled" in process.said(), f"it said: {process.said()}")
+        expect(bucket.refusals < 20, f"it tried {bucket.refusals} times")

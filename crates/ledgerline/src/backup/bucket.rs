@@ -16,7 +16,7 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
     BackoffConfig, ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
-    UpdateVersion,
+    RetryError, UpdateVersion,
 };
 
 /// How long a store may go on refusing one request. Its signature lasts five minutes.
@@ -58,14 +58,23 @@ impl Bucket {
         })
     }
 
-    /// Repeats a request that runs out of the time which it is given.
+    /// Repeats a request that runs out of the time which it is given, or that fails in a way that
+    /// [may pass](is_transient).
     async fn persist<T>(
         &self,
         request: impl AsyncFn(Duration) -> Result<Result<T, Error>, tokio::time::error::Elapsed>,
     ) -> Result<T, Error> {
+        let mut first_failure = None;
         loop {
             let patience = self.patience.get();
             match request(patience).await {
+                Ok(Err(error))
+                    if is_transient(&error)
+                        && first_failure.get_or_insert_with(Instant::now).elapsed()
+                            < MAX_REFUSING =>
+                {
+                    tokio::time::sleep(MAX_PAUSE / 10).await;
+                }
                 Ok(outcome) => return outcome,
                 Err(_) => self.patience.update(|it| it.max(2 * patience)),
             }
@@ -103,16 +112,7 @@ impl Bucket {
                 .put_opts(&path, contents.clone().into(), mode.clone().into());
             tokio::time::timeout(patience, put).await
         };
-        // The library repeats no conditional put whose connection broke. Ours may meet its own first attempt.
-        let deadline = Instant::now() + MAX_REFUSING;
-        loop {
-            match self.persist(upload).await {
-                Err(error) if fault_of_the_line(&error).is_some() && Instant::now() < deadline => {
-                    tokio::time::sleep(MAX_PAUSE / 10).await;
-                }
-                outcome => return outcome.map(drop),
-            }
-        }
+        self.persist(upload).await.map(drop)
     }
 }
 
@@ -144,10 +144,21 @@ impl Repository for Bucket {
     }
 }
 
+/// Whether a request may succeed next time, though `object_store` has not repeated it. That repeats no
+/// conditional put whose connection broke, and ours may safely meet its own first attempt. Nor does it
+/// repeat a request with status 400, which S3 gives to an upload that has stalled.
+fn is_transient(error: &Error) -> bool {
+    let body = cause::<RetryError>(error).and_then(RetryError::body);
+    fault_of_the_line(error).is_some()
+        || body.is_some_and(|body| body.contains("<Code>RequestTimeout</Code>"))
+}
+
 fn fault_of_the_line(error: &Error) -> Option<HttpErrorKind> {
-    iter::successors(error.source(), |it| (*it).source())
-        .find_map(|it| it.downcast_ref::<HttpError>())
-        .map(HttpError::kind)
+    cause::<HttpError>(error).map(HttpError::kind)
+}
+
+fn cause<T: std::error::Error + 'static>(error: &Error) -> Option<&T> {
+    iter::successors(error.source(), |it| (*it).source()).find_map(|it| it.downcast_ref())
 }
 
 /// Without keys, `object_store` would ask whatever answers at the machine's metadata address.

@@ -32,6 +32,11 @@ pub enum Error {
     #[error("another process has taken this over")]
     Superseded,
     #[error(
+        "the store keeps refusing to replace the backup's manifest, though nobody has changed it\n\
+         hint: if it is an S3 store that cannot honour If-Match, set AWS_CONDITIONAL_PUT=disabled"
+    )]
+    ManifestNotReplaced,
+    #[error(
         "the cluster no longer has the history that the backup needs\n\
          hint: begin a new backup in another place. What this one covers can still be restored"
     )]

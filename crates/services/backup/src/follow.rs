@@ -242,7 +242,8 @@ impl Follower<'_> {
         manifest.size_bytes += writer.take_written_bytes();
         manifest.cluster_version = job.cluster.map().cluster_version();
         manifest.through = through;
-        let is_alone = replace_manifest(job.repository, Some(&written), manifest).await?;
+        let is_alone =
+            replace_manifest(&job.cluster.host, job.repository, Some(&written), manifest).await?;
         is_alone.then_some(()).ok_or(Error::Superseded)
     }
 }

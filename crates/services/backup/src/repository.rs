@@ -3,6 +3,7 @@
 use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::io;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use base::Host;
@@ -14,6 +15,11 @@ use crate::{Damage, Error, Manifest};
 
 /// How many chunks are fetched and decoded ahead of the one that is wanted.
 const READ_AHEAD: usize = 8;
+/// How often a store may refuse to replace a manifest that has not changed. Rivals soon get out of each
+/// other's way, but a store whose ETags never match refuses for ever.
+const MAX_REPLACEMENTS: u32 = 9;
+/// The pause doubles after each refusal, so they take 5 s in all.
+const FIRST_REPLACEMENT_PAUSE: Duration = Duration::from_millis(10);
 
 #[async_trait(?Send)]
 pub trait Repository {
@@ -26,7 +32,7 @@ pub trait Repository {
     async fn replace(&self, name: &str, old: Option<Bytes>, new: Bytes) -> io::Result<bool>;
 }
 
-/// The simulator's.
+/// An in-memory backup repository for simulated tests.
 #[derive(Clone, Default)]
 pub struct InMemory(RefCell<BTreeMap<String, Bytes>>);
 
@@ -58,21 +64,26 @@ impl Repository for InMemory {
 
 /// Returns false if another process has written the manifest since it was `old`.
 pub async fn replace_manifest(
+    host: &Host,
     repository: &dyn Repository,
     old: Option<&Manifest>,
     new: &Manifest,
 ) -> Result<bool, Error> {
-    while !repository
-        .replace(MANIFEST, old.map(Manifest::encode), new.encode())
-        .await?
-    {
+    for attempt in 0..MAX_REPLACEMENTS {
+        if repository
+            .replace(MANIFEST, old.map(Manifest::encode), new.encode())
+            .await?
+        {
+            return Ok(true);
+        }
         let found = read_manifest(repository).await?;
         if found.as_ref() != old {
             // A request that is repeated may meet its own first attempt.
             return Ok(found.as_ref() == Some(new));
         }
+        host.sleep(FIRST_REPLACEMENT_PAUSE * (1 << attempt)).await;
     }
-    Ok(true)
+    Err(Error::ManifestNotReplaced)
 }
 
 /// `None` until a snapshot has been finished there.

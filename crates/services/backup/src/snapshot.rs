@@ -91,7 +91,8 @@ impl Job<'_> {
                 .await?)
         };
         self.insist(begin).await?;
-        let was_vacant = replace_manifest(self.repository, None, &manifest).await?;
+        let was_vacant =
+            replace_manifest(&self.cluster.host, self.repository, None, &manifest).await?;
         was_vacant.then_some(manifest).ok_or(Error::Occupied)
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use engine::{Failure, Session, Severity};
 use futures_lite::future::or;
 use futures_util::FutureExt;
-use types::{SqlError, SqlState};
+use types::{SqlError, SqlState, Type, Value, wire};
 
 use crate::authentication::{Caller, authenticate};
 use crate::connection::{Connection, Dismissal};
@@ -164,12 +164,7 @@ impl<'a> Login<'a> {
                 ("database", database) => login.database = database,
                 // These go first, so that a variable that is also named outright wins.
                 ("options", options) => drop(login.variables.splice(..0, switches(options)?)),
-                ("replication", "false" | "off" | "no" | "0") => {}
-                ("replication", "database") => login.replicates = true,
-                ("replication", _) => {
-                    let hint = "For a change feed, connect with replication=database.";
-                    return Err(SqlError::unsupported("physical replication").with_hint(hint));
-                }
+                ("replication", mode) => login.replicates = is_logical_replication(mode)?,
                 _ if name.starts_with("_pq_.") => login.protocol_options.push(name),
                 (_, text) => login.variables.push((name.to_owned(), text.to_owned())),
             }
@@ -186,6 +181,21 @@ impl<'a> Login<'a> {
             ));
         }
         Ok(self.user)
+    }
+}
+
+/// Reads the startup parameter `replication`, which is `database` or a boolean in any of its spellings.
+fn is_logical_replication(mode: &str) -> Result<bool, SqlError> {
+    match wire::parse(Type::Boolean, mode) {
+        _ if mode == "database" => Ok(true),
+        Ok(Value::Boolean(false)) => Ok(false),
+        Ok(_) => Err(SqlError::unsupported("physical replication")
+            .with_hint("For a change feed, connect with replication=database.")),
+        Err(_) => {
+            let message = format!("invalid value for parameter \"replication\": \"{mode}\"");
+            Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
+                .with_hint("Use \"database\" for a change feed, or else \"false\"."))
+        }
     }
 }
 

@@ -18,9 +18,6 @@ use crate::service::Seat;
 use crate::socket::{Input, Output};
 use crate::wire::{Batch, Direction, Replies, Request, violation};
 
-/// A consumer that says nothing for this long is dropped, as `wal_sender_timeout` shows. Half-way, it
-/// is asked to speak.
-const TIMEOUT: Duration = Duration::from_secs(60);
 /// The shortest and the longest pause between two keepalives.
 const MIN_PAUSE: Duration = Duration::from_millis(100);
 const MAX_PAUSE: Duration = Duration::from_secs(1);
@@ -33,6 +30,8 @@ pub struct WalSender<'a> {
     seat: &'a Seat,
     lease: &'a Lease,
     heard_at: Cell<Instant>,
+    /// A consumer that says nothing for this long is dropped. Half-way, it is asked to speak.
+    timeout: Option<Duration>,
 }
 
 impl<'a> WalSender<'a> {
@@ -44,6 +43,7 @@ impl<'a> WalSender<'a> {
             seat,
             lease,
             heard_at,
+            timeout: session.wal_sender_timeout(),
         }
     }
 
@@ -118,7 +118,8 @@ impl<'a> WalSender<'a> {
             out.push(b'k');
             out.put_u64(position.0);
             out.put_i64(Timestamp::from_unix(self.host.wall_clock()).0);
-            out.push((self.host.now() - self.heard_at.get() > TIMEOUT / 2).into());
+            let silence = self.host.now() - self.heard_at.get();
+            out.push(self.timeout.is_some_and(|it| silence > it / 2).into());
             Ok(())
         })
     }
@@ -126,8 +127,14 @@ impl<'a> WalSender<'a> {
     async fn listen(&self, batch: &mut Batch, input: &mut Input) -> Result<(), Error> {
         loop {
             let Some(frame) = batch.next() else {
-                let reading = self.host.timeout(TIMEOUT, input.read_batch(|| ()));
-                *batch = reading.await.or(Err(Error::Closed))??;
+                let silence = async {
+                    match self.timeout {
+                        Some(timeout) => self.host.sleep(timeout).await,
+                        None => pending().await,
+                    }
+                    Err(Error::Closed)
+                };
+                *batch = or(input.read_batch(|| ()), silence).await?;
                 self.heard_at.set(self.host.now());
                 continue;
             };

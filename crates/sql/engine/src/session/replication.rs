@@ -13,6 +13,11 @@ use crate::effects::Effect;
 pub type NamedRow = Vec<(&'static str, Value)>;
 
 impl Session {
+    /// How long the consumer of its change feed may stay silent. `None` for no limit.
+    pub fn wal_sender_timeout(&self) -> Option<std::time::Duration> {
+        self.session_state.variables.wal_sender_timeout()
+    }
+
     /// Makes it a replication connection, if its role may have one.
     pub async fn allow_replication(&mut self) -> Result<(), SqlError> {
         let state = &mut self.session_state;

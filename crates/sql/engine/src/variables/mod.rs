@@ -91,6 +91,11 @@ impl Values {
         self.size_bytes + ENTRY_BYTES * (self.texts.len() + self.search_path.len())
     }
 
+    /// Zero turns a timeout off.
+    fn timeout(&self, variable: &table::Variable) -> Option<Duration> {
+        rule::span(self.get(variable)).filter(|span| !span.is_zero())
+    }
+
     /// Of two `parameters` with the same name, the later wins.
     fn new(parameters: &[(String, String)]) -> Result<Self, SqlError> {
         let mut values = Self::default();
@@ -133,12 +138,11 @@ impl Values {
         }
         self.size_bytes = size_bytes;
         self.texts.insert(name.into(), text.into());
-        let timeout = |variable| rule::span(self.get(variable)).filter(|span| !span.is_zero());
         self.timeouts = Timeouts {
-            statement: timeout(&table::STATEMENT_TIMEOUT),
-            lock: timeout(&table::LOCK_TIMEOUT),
-            idle_session: timeout(&table::IDLE_SESSION_TIMEOUT),
-            idle_in_transaction: timeout(&table::IDLE_IN_TRANSACTION_TIMEOUT),
+            statement: self.timeout(&table::STATEMENT_TIMEOUT),
+            lock: self.timeout(&table::LOCK_TIMEOUT),
+            idle_session: self.timeout(&table::IDLE_SESSION_TIMEOUT),
+            idle_in_transaction: self.timeout(&table::IDLE_IN_TRANSACTION_TIMEOUT),
         };
         self.vintage = match self.get(&table::CHECK_FUNCTION_BODIES) == on_or_off(true) {
             true => Vintage::New,
@@ -372,6 +376,11 @@ impl Variables {
 
     pub fn timeouts(&self) -> Timeouts {
         self.current.borrow().timeouts
+    }
+
+    /// How long a change feed's consumer may stay silent. `None` for no limit.
+    pub fn wal_sender_timeout(&self) -> Option<Duration> {
+        self.current.borrow().timeout(&table::WAL_SENDER_TIMEOUT)
     }
 
     /// That of what the session stores.

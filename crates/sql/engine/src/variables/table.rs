@@ -26,6 +26,7 @@ pub const USER: Variable = variable("session_authorization", "", Rule::User);
 pub const ROLE: Variable = variable("role", "none", Rule::User);
 pub const IS_SUPERUSER: Variable = variable("is_superuser", "off", Rule::Fact);
 pub const SEARCH_PATH: Variable = variable("search_path", "\"$user\", public", Rule::Names);
+pub const WAL_SENDER_TIMEOUT: Variable = variable("wal_sender_timeout", "1min", Rule::Span);
 // The next four bound how long a client waits, or keeps its locks or its connection idle. The gain
 // was not measured. They are off, as in PostgreSQL, because any bound would fail some honest slow
 // client. Set them where a late answer is worse than an error, or where clients may hang in a
@@ -146,7 +147,7 @@ static UNREPORTED: &[Variable] = &[
     variable("track_counts", "on", Rule::Fixed),
     variable("transform_null_equals", "off", Rule::Fixed),
     variable("wal_level", "logical", Rule::Fact),
-    variable("wal_sender_timeout", "1min", Rule::Fact),
+    WAL_SENDER_TIMEOUT,
 ];
 
 /// These govern only what Ledgerline does not have, so every value is honoured. Dumps set them.
@@ -196,6 +197,7 @@ static ADVICE: &[Variable] = &[
     variable("geqo", "on", Rule::Boolean),
     variable("jit", "off", Rule::Boolean),
     variable("join_collapse_limit", "8", Rule::Count),
+    variable("logical_decoding_work_mem", "64MB", Rule::Size),
     variable("maintenance_work_mem", "64MB", Rule::Size),
     variable("max_parallel_maintenance_workers", "2", Rule::Count),
     variable("max_parallel_workers_per_gather", "2", Rule::Count),

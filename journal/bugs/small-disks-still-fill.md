@@ -1,6 +1,6 @@
 # Compactions can fill a nearly full disk
 
-Status: open
+Status: mended, by [keeping files narrow](../narrow-files.md)
 
 **Found by** a tester of the operator's tools.
 
@@ -20,4 +20,4 @@ Nothing in this is peculiar to a restore, or by reading to a small store.
 Neither is applied. A claim would come too late, since the compaction can begin as the file lands.
 What should work is to cut a flush's files where they would overlap too much of the level below, as RocksDB cuts its own. That changes how rows become durable, and was not tried.
 
-**Test.** None. A case for `tests/known-bugs`, with a smaller backup than the tester's, passed in all of nine runs and was dropped.
+**Test.** The two in `crates/platform/disk/src/store/wide_files.rs`. A case for `tests/known-bugs`, with a smaller backup than the tester's, passed in all of nine runs and was dropped.

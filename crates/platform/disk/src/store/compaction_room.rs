@@ -1,10 +1,11 @@
 //! A thread that keeps compactions within the room on the disk.
 //!
 //! A compaction writes all its files before it frees any, and RocksDB begins one whether or not they
-//! will fit. The largest takes all of a space's fresh files and its first level, which in a store of a few
-//! gigabytes is everything. So that much is claimed from the [account](storage::Account), and the first
-//! level shrinks with the free space, which keeps the claim small. See journal/disk-account.md.
+//! will fit. So room for the largest that could begin is claimed from the [account](storage::Account).
+//! To keep that claim small, the first level and the limit on a compaction shrink with the free space,
+//! and no file is left [too wide](super::wide_files). See journal/disk-account.md.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use rocksdb::properties;
@@ -12,16 +13,52 @@ use storage::{Medium, Space};
 
 use super::database::Database;
 use super::key::Family;
+use super::layout::Layout;
 use super::medium::StoreFolder;
+use super::options::{CONCURRENT_COMPACTIONS, USUAL_COMPACTION_BYTES, USUAL_FILE_BYTES};
 
 const ROUND_EVERY: Duration = Duration::from_millis(250);
-/// The first level takes at most one part in this many of the free space,
-const LEVELS_IN_THE_FREE_SPACE: u64 = 8;
+/// The first level, and the input of a deeper compaction, take at most one part in this many of the free space,
+const SHARES_OF_THE_FREE_SPACE: u64 = 8;
 /// or else this much.
-const MIN_LEVEL_BYTES: u64 = 16 << 20;
-/// RocksDB's own choices.
-const USUAL_FILE_BYTES: u64 = 64 << 20;
-const USUAL_COMPACTION_BYTES: u64 = 25 * USUAL_FILE_BYTES;
+const MIN_SHARE_BYTES: u64 = 16 << 20;
+
+/// The settings that decide how large a compaction can be.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Limits {
+    /// The size of the level into which level 0 is compacted.
+    pub level_bytes: u64,
+    /// How much of the next level one file may overlap.
+    pub compaction_bytes: u64,
+}
+
+impl Limits {
+    fn within(self, free_bytes: u64) -> Self {
+        // A power of two, so that it seldom changes.
+        let share_bytes = 1
+            << (free_bytes / SHARES_OF_THE_FREE_SPACE)
+                .max(MIN_SHARE_BYTES)
+                .ilog2();
+        Self {
+            level_bytes: self.level_bytes.min(share_bytes),
+            compaction_bytes: self.compaction_bytes.min(share_bytes),
+        }
+    }
+
+    pub fn apply(self, database: &Database) -> Result<(), rocksdb::Error> {
+        let file_bytes = USUAL_FILE_BYTES.min(self.level_bytes / 4);
+        let settings = [
+            ("max_bytes_for_level_base", &*self.level_bytes.to_string()),
+            ("target_file_size_base", &*file_bytes.to_string()),
+            ("max_compaction_bytes", &*self.compaction_bytes.to_string()),
+        ];
+        // First, since a smaller first level lets a flush's file land deeper.
+        database.set_max_compaction_bytes(self.compaction_bytes);
+        Space::ALL.into_iter().try_for_each(|space| {
+            (database.rocks).set_options_cf(database.family(Family::Space(space)), &settings)
+        })
+    }
+}
 
 pub fn go_round(
     folder: &StoreFolder,
@@ -29,57 +66,44 @@ pub fn go_round(
     is_open_after: impl Fn(Duration) -> bool,
 ) {
     let (database, mut claim) = (&*folder.database, folder.account.open_claim());
-    let mut level_bytes = usual_level_bytes;
+    let usual = Limits {
+        level_bytes: usual_level_bytes,
+        compaction_bytes: USUAL_COMPACTION_BYTES,
+    };
+    let (mut limits, mut claimed_for) = (usual, None);
     while is_open_after(ROUND_EVERY) {
-        let needs = Space::ALL.map(|space| next_compaction_bytes(database, space));
-        claim.resize(needs.into_iter().flatten().sum());
-        let Some(space) = folder.space_once_flushed() else {
-            continue;
-        };
-        let share_bytes = (space.free_bytes / LEVELS_IN_THE_FREE_SPACE).max(MIN_LEVEL_BYTES);
-        // A power of two, so that it seldom changes.
-        let fitting_bytes = usual_level_bytes.min(1 << share_bytes.ilog2());
-        let compaction_bytes = match fitting_bytes < usual_level_bytes {
-            true => USUAL_COMPACTION_BYTES.min(fitting_bytes),
-            false => USUAL_COMPACTION_BYTES,
-        };
-        // A failure is tried again in the next round.
-        if fitting_bytes != level_bytes && resize(database, fitting_bytes, compaction_bytes).is_ok()
+        // A large store has too many files to list needlessly. Any failure is tried again in the next round.
+        let versions = Some(
+            Space::ALL.map(|it| property(database, it, properties::CURRENT_SUPER_VERSION_NUMBER)),
+        );
+        if versions != claimed_for
+            && let Some(bytes) = claim_bytes(database)
         {
-            level_bytes = fitting_bytes;
+            claim.resize(bytes);
+            claimed_for = versions;
+        }
+        if let Some(space) = folder.space_once_flushed()
+            && let fitting = usual.within(space.free_bytes)
+            && fitting != limits
+            && fitting.apply(database).is_ok()
+        {
+            limits = fitting;
         }
     }
 }
 
-fn resize(
-    database: &Database,
-    level_bytes: u64,
-    compaction_bytes: u64,
-) -> Result<(), rocksdb::Error> {
-    let file_bytes = USUAL_FILE_BYTES.min(level_bytes / 4);
-    let settings = [
-        ("max_bytes_for_level_base", &*level_bytes.to_string()),
-        ("target_file_size_base", &*file_bytes.to_string()),
-        ("max_compaction_bytes", &*compaction_bytes.to_string()),
-    ];
-    Space::ALL.into_iter().try_for_each(|space| {
-        (database.rocks).set_options_cf(database.family(Family::Space(space)), &settings)
-    })
+/// The room that the largest compactions would take, at any level, if as many as can run at once began now.
+pub fn claim_bytes(database: &Database) -> Option<u64> {
+    let (files, mut sizes) = (database.rocks.live_files().ok()?, Vec::new());
+    for space in Space::ALL {
+        let base_level = property(database, space, properties::BASE_LEVEL)?;
+        sizes.extend(Layout::of(space, &files).compaction_sizes(base_level as usize));
+    }
+    sizes.sort_unstable_by_key(|bytes| Reverse(*bytes));
+    Some(sizes.iter().take(CONCURRENT_COMPACTIONS).sum())
 }
 
-/// The size of a space's fresh files and of the level that they will be merged into, if it has any.
-fn next_compaction_bytes(database: &Database, space: Space) -> Option<u64> {
-    let (rocks, family) = (&database.rocks, database.family(Family::Space(space)));
-    let first_level = rocks
-        .property_int_value_cf(family, properties::BASE_LEVEL)
-        .ok()??;
-    // After two lines of headings, each has a level, its count of files, and their MiB.
-    let table = rocks
-        .property_value_cf(family, properties::LEVELSTATS)
-        .ok()??;
-    let mib_at = |level: u64| -> Option<u64> {
-        let line = table.lines().nth(2 + level as usize)?;
-        line.split_whitespace().nth(2)?.parse().ok()
-    };
-    Some((mib_at(0).filter(|it| *it > 0)? + mib_at(first_level)?) << 20)
+fn property(database: &Database, space: Space, name: &properties::PropName) -> Option<u64> {
+    let family = database.family(Family::Space(space));
+    database.rocks.property_int_value_cf(family, name).ok()?
 }

@@ -1,20 +1,23 @@
 //! The store's files, which RocksDB reads and compacts. Shared with the frozen views.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rocksdb::{
     ColumnFamily, ColumnFamilyDescriptor, DB, IngestExternalFileOptions, ReadOptions, Snapshot,
-    properties,
+    WriteOptions, properties,
 };
 use storage::{DiskError, Space};
 
 use super::compaction_filters::CompactionFilters;
 use super::damage::DamageNote;
 use super::key::{Family, Prefix};
-use super::options::Tuning;
+use super::options::{Tuning, USUAL_COMPACTION_BYTES};
 use crate::failure::failure;
 
 /// A space takes no more files while this many have yet to be compacted. A read looks in each.
@@ -35,6 +38,10 @@ pub struct Database {
     pub rocks: DB,
     pub damage: DamageNote,
     pub compaction_filters: CompactionFilters,
+    /// RocksDB's setting of that name, which it has no call to read.
+    max_compaction_bytes: AtomicU64,
+    /// Held while anything is added, so that a key which is found absent stays so until its marker is written.
+    adding: Mutex<()>,
 }
 
 impl Database {
@@ -50,6 +57,8 @@ impl Database {
             damage: DamageNote::read(path),
             rocks: rocks.map_err(|error| failure(path, error))?,
             compaction_filters,
+            max_compaction_bytes: USUAL_COMPACTION_BYTES.into(),
+            adding: Mutex::default(),
         };
         let rows = database.family(Family::Space(Space::Latest));
         database.checked(database.rocks.set_options_cf(rows, &[LEAVE_BOTTOM_FILES]))?;
@@ -77,12 +86,35 @@ impl Database {
 
     /// Moves table files into `family`, durably, as its newest.
     pub fn ingest(&self, family: Family, files: Vec<&PathBuf>) -> Result<(), rocksdb::Error> {
+        let _alone = self.adding.lock();
         // With no snapshot open, the first file would be numbered zero, as would a snapshot taken
         // next. Compaction takes that for no snapshot at all.
         let _any_snapshot = self.snapshot();
         let mut options = IngestExternalFileOptions::default();
         options.set_move_files(true);
         (self.rocks).ingest_external_file_cf_opts(self.family(family), &options, files)
+    }
+
+    /// Writes a tombstone for the first key after `after` that does not exist, and returns that key.
+    /// See [`super::wide_files`].
+    pub fn put_marker(&self, space: Space, after: &[u8]) -> Result<Vec<u8>, rocksdb::Error> {
+        let (family, mut key) = (self.family(Family::Space(space)), [after, &[0]].concat());
+        let _alone = self.adding.lock();
+        while self.rocks.get_pinned_cf(family, &key)?.is_some() {
+            key.push(0);
+        }
+        let mut options = WriteOptions::default();
+        options.disable_wal(true);
+        self.rocks.delete_cf_opt(family, &key, &options)?;
+        Ok(key)
+    }
+
+    pub fn max_compaction_bytes(&self) -> u64 {
+        self.max_compaction_bytes.load(Relaxed)
+    }
+
+    pub fn set_max_compaction_bytes(&self, bytes: u64) {
+        self.max_compaction_bytes.store(bytes, Relaxed);
     }
 
     /// Blocks while compaction is too far behind, unless it has failed, which ingesting reports.

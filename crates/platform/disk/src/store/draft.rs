@@ -15,7 +15,8 @@ use super::backlog::Layers;
 use super::cursor::{Cursor, Source};
 use super::database::Database;
 use super::flush_count;
-use super::key::{ALL_KEYS, Family, Prefix, stamp_of};
+use super::key::{ALL_KEYS, Family, FiledKey, Prefix, stamp_of};
+use super::layout::Span;
 use super::merge::{self, Merge};
 use super::options::Tuning;
 use super::run::{self, Run, Update};
@@ -35,7 +36,9 @@ pub struct Draft<'a> {
 }
 
 impl Draft<'_> {
-    pub fn write(&mut self, groups: &mut [Layers]) -> Outcome {
+    /// Returns the keys that each space's file spans.
+    pub fn write(&mut self, groups: &mut [Layers]) -> Outcome<Vec<(Space, Span)>> {
+        let mut spans = Vec::new();
         let in_bulk = super::bulk::write(self, groups)?;
         for space in Space::ALL {
             let options = self.tuning.fresh_file(Family::Space(space));
@@ -51,9 +54,7 @@ impl Draft<'_> {
                 );
                 // A needless tombstone would keep the rest of a snapshot from the bottom level.
                 if merge::clears(runs) && !super::bulk::is_vacant(self, prefix, &[]) {
-                    // This deletes nothing that is in the same file.
-                    let [start, end] = prefix.bounds(ALL_KEYS);
-                    file.writer()?.delete_range(start, end)?;
+                    file.clear(prefix)?;
                 }
                 if space == Space::History {
                     layers.segments = self.write_history(layers, &mut file)?.into();
@@ -64,9 +65,11 @@ impl Draft<'_> {
                     Merge::all(runs).try_for_each(|update| file.add(prefix, update))?;
                 }
             }
+            spans.extend(file.span().map(|span| (space, span)));
             file.finish_cached()?;
         }
-        self.write_manifest(groups)
+        self.write_manifest(groups)?;
+        Ok(spans)
     }
 
     fn write_manifest(&self, groups: &[Layers]) -> Outcome {
@@ -179,6 +182,9 @@ pub struct TableFile<'a> {
     path: PathBuf,
     writer: SstFileWriter<'a>,
     is_open: bool,
+    /// The first and the last key that have been added.
+    first: Option<FiledKey>,
+    last: FiledKey,
 }
 
 impl<'a> TableFile<'a> {
@@ -188,6 +194,8 @@ impl<'a> TableFile<'a> {
             path,
             writer,
             is_open,
+            first: None,
+            last: FiledKey::new(),
         }
     }
 
@@ -199,10 +207,28 @@ impl<'a> TableFile<'a> {
     }
 
     pub fn add(&mut self, prefix: Prefix, update: Update<'_>) -> Result<(), rocksdb::Error> {
+        let key = prefix.join(update.key);
         match update.value {
-            Some(value) => self.writer()?.put(prefix.join(update.key), value),
-            None => self.writer()?.delete(prefix.join(update.key)),
+            Some(value) => self.writer()?.put(&key, value)?,
+            None => self.writer()?.delete(&key)?,
         }
+        self.first.get_or_insert_with(|| key.clone());
+        self.last = key;
+        Ok(())
+    }
+
+    /// Deletes all that is stored under `prefix`, but nothing that is in this file.
+    fn clear(&mut self, prefix: Prefix) -> Result<(), rocksdb::Error> {
+        let [start, end] = prefix.bounds(ALL_KEYS);
+        self.writer()?.delete_range(&start, &end)?;
+        self.first.get_or_insert(start);
+        self.last = end;
+        Ok(())
+    }
+
+    fn span(&self) -> Option<Span> {
+        let (first, last) = (self.first.as_ref()?.to_vec(), self.last.to_vec());
+        Some(Span { first, last })
     }
 
     /// The writer syncs a file and drops it from the kernel's cache. But it may hold the rows most in use,

@@ -68,8 +68,9 @@ impl Intake {
             manifest: &mut self.manifest,
         };
         fs::create_dir(draft.folder)?;
-        draft.write(groups)?;
+        let spans = draft.write(groups)?;
         sync(draft.folder)?;
+        super::wide_files::keep_in_level_zero(&self.database, &spans)?;
         fs::rename(draft.folder, self.folder.join(READY))?;
         take_in_ready(&self.folder, &self.database)
     }

@@ -1,7 +1,7 @@
 //! The store: recent writes in runs of our own, over RocksDB's files.
 //!
 //! Inserting a key into RocksDB's write buffer misses the processor's cache a dozen times, which is
-//! more than all the rest of a write costs. So that buffer is never used. A serving thread appends to
+//! more than all the rest of a write costs. So no row goes through that buffer. A serving thread appends to
 //! a small [run](run::Run) for each space of each group. Another thread sorts and merges those,
 //! touching memory only in order, and a third writes them back in bulk, as table files for RocksDB to
 //! read. RocksDB compacts those too, apart from the [`segments`] of old versions.
@@ -22,6 +22,7 @@ mod flush_count;
 mod frozen;
 mod intake;
 mod key;
+mod layout;
 pub mod medium;
 mod merge;
 mod options;
@@ -32,6 +33,7 @@ mod scrubber;
 mod segments;
 mod sifter;
 mod stack;
+mod wide_files;
 
 use std::cell::RefCell;
 use std::path::Path;

@@ -16,8 +16,12 @@ use super::key::Family;
 const MAX_FLUSH_BYTES: usize = 256 << 20;
 /// Less of a group's history is not worth a file of its own.
 const MIN_SEGMENT_BYTES: usize = 1 << 20;
-/// RocksDB keeps one of these for flushes of its own, which leaves two compactions.
-const BACKGROUND_JOBS: i32 = 3;
+pub const CONCURRENT_COMPACTIONS: usize = 2;
+/// RocksDB keeps one job for flushes of its own.
+const BACKGROUND_JOBS: i32 = CONCURRENT_COMPACTIONS as i32 + 1;
+/// RocksDB's own choices, which hold while the disk has plenty of room.
+pub const USUAL_FILE_BYTES: u64 = 64 << 20;
+pub const USUAL_COMPACTION_BYTES: u64 = 25 * USUAL_FILE_BYTES;
 const FILTER_BITS_PER_KEY: f64 = 10.0;
 /// Large blocks make for small indexes, which stay in the processor's cache.
 const BLOCK_BYTES: usize = 16 << 10;
@@ -84,6 +88,10 @@ impl Tuning {
         options.set_max_bytes_for_level_base(self.first_level_bytes());
         // It is never filled. But a fresh file that is much larger has no filter pinned in memory.
         options.set_write_buffer_size(MAX_FLUSH_BYTES);
+        // By default RocksDB rewrites every file after 30 days. The sifter already compacts whatever is
+        // wasteful, and the scrubber finds damage, so that would only take time and room.
+        options.set_periodic_compaction_seconds(0);
+        options.set_ttl(0);
         // The first few gigabytes are rewritten too often to be worth compressing.
         options.set_compression_per_level(&[None, None, None, Snappy]);
         if let Family::Segments = family {
@@ -119,5 +127,40 @@ impl Tuning {
             table.set_data_block_index_type(DataBlockIndexType::BinaryAndHash);
         }
         table
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::super::database::Database;
+    use super::*;
+
+    #[test]
+    fn no_file_is_rewritten_only_for_its_age() {
+        let folder = tempfile::tempdir().unwrap();
+        let _open = Database::open(folder.path(), &Tuning::new(64 << 20)).unwrap();
+        let paths = fs::read_dir(&folder).unwrap().map(|it| it.unwrap().path());
+        let newest = paths
+            .filter(|it| it.to_string_lossy().contains("OPTIONS-"))
+            .max();
+        let options = fs::read_to_string(newest.unwrap()).unwrap();
+        for family in Family::all() {
+            let heading = format!("[CFOptions \"{}\"]", family.name());
+            let section = options
+                .split_once(&heading)
+                .unwrap()
+                .1
+                .split("\n[")
+                .next()
+                .unwrap();
+            for setting in ["periodic_compaction_seconds=0", "ttl=0"] {
+                assert!(
+                    section.lines().any(|it| it.trim() == setting),
+                    "{heading} lacks {setting}"
+                );
+            }
+        }
     }
 }

@@ -1,5 +1,5 @@
 //! A thread that has RocksDB compact the stretches of keys that are largely waste: garbage, and
-//! values that newer files have replaced. It also has spent segments deleted.
+//! values that newer files have replaced. It also has spent segments deleted, and wide files cut.
 //!
 //! RocksDB compacts only where writes push it to, so a quiet node or a dropped table would keep its
 //! waste for ever. Each round cuts a space into a fixed number of stretches and samples each, so
@@ -15,6 +15,7 @@ use super::compaction_filters::Filter;
 use super::database::Database;
 use super::key::Family;
 use super::segments::Reaper;
+use super::wide_files;
 
 const ROUND_EVERY: Duration = Duration::from_secs(5);
 /// A store is quiet when it has not been flushed for this long.
@@ -39,6 +40,7 @@ const MIN_SAMPLE_KEYS: u64 = 64;
 const MAX_SAMPLE_KEYS: u64 = 4 << 10;
 /// One compaction takes no more than this, unless one stretch does, so that closing is not held up.
 const MAX_RUN_BYTES: u64 = 512 << 20;
+const MAX_CUTS_IN_A_ROUND: usize = 16;
 
 pub fn go_round(database: &Database, reaper: &Reaper, is_open_after: impl Fn(Duration) -> bool) {
     perf::set_perf_stats(PerfStatsLevel::EnableCount);
@@ -46,6 +48,10 @@ pub fn go_round(database: &Database, reaper: &Reaper, is_open_after: impl Fn(Dur
     let (mut ended, mut took) = (Instant::now(), Duration::ZERO);
     while is_open_after(ROUND_EVERY) {
         reaper.reap();
+        // A damaged store is about to be repaired, and a cut that read the damage would fail it.
+        if database.damage.text().is_none() && !cut_wide_files(database, &is_open_after) {
+            continue;
+        }
         let (began, sequence) = (Instant::now(), database.rocks.latest_sequence_number());
         if sequence != flushes {
             (flushes, flushed_at) = (sequence, began);
@@ -73,6 +79,14 @@ pub fn go_round(database: &Database, reaper: &Reaper, is_open_after: impl Fn(Dur
         }
         (ended, took) = (Instant::now(), began.elapsed());
     }
+}
+
+/// Returns whether none is left. A stretch's compaction would take all that such a file spans.
+fn cut_wide_files(database: &Database, is_open_after: impl Fn(Duration) -> bool) -> bool {
+    Space::ALL.into_iter().all(|space| {
+        let mut tries = (0..MAX_CUTS_IN_A_ROUND).take_while(|_| is_open_after(Duration::ZERO));
+        tries.any(|_| matches!(wide_files::cut_one(database, space), Ok(false)))
+    })
 }
 
 type Prefix = [u8; MAX_PREFIX_BYTES];

@@ -56,4 +56,7 @@ After the changes above, 17 of 700 still did:
 | With `GROUPING SETS`, PostgreSQL evaluates an aggregate's argument once for each set, and we do once for each row | kept: the sets then agree on the value |
 | PostgreSQL stops a top-level `AND` at a null, and folds calls away around a routine's null variable | the search now avoids both, since they depend on its plan |
 
-For the second, keeping answers by their arguments' values looked simpler, but two outer rows with equal values would then have shared one payment.
+About a hundred statements written by hand then found what the grammar lacked. A window's `ROWS f() PRECEDING` was evaluated for each row, so frames had different widths. It is now bound as a subquery.
+The fraction of a percentile is still evaluated for each row, though only one of its values is used.
+
+For the second row of the table, keeping answers by their arguments' values looked simpler, but two outer rows with equal values would then have shared one payment.

@@ -34,6 +34,8 @@ Three more cases lost their plans, and were mended:
 | `entries JOIN items`, likewise | `items` does need its key | The join follows the order of `entries`, and only each row's partners are sorted |
 | `id IN (SELECT id .. LIMIT 1000)`, as a batched delete has it | An order would make it read far more than 1,000 rows | It is not ordered. Instead no join looks up a side that has a `LIMIT`, so it runs once |
 
+The first version left alone a subquery that runs only once. But `SET quote = (SELECT id FROM latest), rate = (SELECT rate FROM latest)` has two of those from one view, so their stated orders are extended too.
+
 A wrong guess: that any equality fixes a column for the choice of index. `k.id = e.kind` does not fix `e.kind` if `e` is read first, and the plan gained a needless sort.
 
 Eleven queries of these shapes were explained on 0.4.1 and afterwards, over 40,000 entries. Each reads by the same index. Two gained a sort of a few rows: the join to `items`, and a `LIMIT 1` with no order and no index. None was timed.
@@ -41,5 +43,5 @@ Eleven queries of these shapes were explained on 0.4.1 and afterwards, over 40,0
 ## What remains
 
 - A sum of floating-point values may still differ in its last bits from one run to the next, and `min` or `GROUP BY` may show either of `1.0` and `1.00`.
-- A routine's `LIMIT` with no `ORDER BY` is left alone, so that a procedure's batches stay cheap. Two calls may then choose different rows.
+- A `LIMIT` with no `ORDER BY` is left alone unless it is correlated, so that batches stay cheap. Two calls of a routine, or two uses of a view, may then choose different rows.
 - Two separate statements of a client may choose differently, as may rows that a locking clause picks.

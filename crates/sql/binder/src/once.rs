@@ -27,7 +27,7 @@ impl Scope<'_> {
     /// A stored expression has no way to say that, and is left as it is. Its binder must refuse a
     /// value that [is unrepeatable](Self::is_unrepeatable), or find a form that reads it once.
     pub fn share(&mut self, value: Expr) -> Expr {
-        match self.is_costly_to_repeat(&value) {
+        match self.is_costly_to_repeat(&value) || value.contains(&Operation::returns_set) {
             true => self.share_always(value),
             false => value,
         }

@@ -155,7 +155,11 @@ impl Planner {
     }
 
     fn node_for(&mut self, shaped: Shaped) -> Planned<Node> {
-        let shaped = self.with_ties_broken(shaped, Repetition::Never);
+        let repetition = match self.is_in_routine {
+            true => Repetition::Elsewhere,
+            false => Repetition::Never,
+        };
+        let shaped = self.with_ties_broken(shaped, repetition);
         let node = self.whole(&shaped).node;
         self.plan_context.check_depth(&node)?;
         Ok(node)

@@ -145,6 +145,8 @@ const STATEMENTS: &[&str] = &[
     "SELECT id FROM t GROUP BY id HAVING COALESCE(tick($tag, count(*) > 0 AND $bool), false)",
     "SELECT id, rank() OVER (PARTITION BY $call ORDER BY $call) FROM t",
     "SELECT id, count(*) OVER (ORDER BY $call RANGE BETWEEN 1 PRECEDING AND 1 FOLLOWING) FROM t",
+    "SELECT id, count(*) OVER (ORDER BY id {ROWS|RANGE|GROUPS} tick($tag, 1) PRECEDING) FROM t",
+    "SELECT $int FROM t ORDER BY id LIMIT tick($tag, 2) OFFSET tick($tag, 1)",
     "SELECT n, n + 1, n IS NULL FROM (SELECT $call AS n FROM t) s WHERE n {>|<>} 1",
     "SELECT (p).*, p IS NULL FROM (SELECT $pair AS p FROM t) s",
     "SELECT n, kind FROM (SELECT $call AS n FROM t) s {|LEFT|FULL} JOIN kinds ON kind = n",

@@ -61,6 +61,8 @@ const STATEMENTS: &[&str] = &[
      JOIN receipts p ON p.id = o.latest WHERE p.id - o.latest = 0",
     "SELECT count(DISTINCT f.id) FROM receipts r {|LEFT} JOIN ($firsts) f USING (ref) WHERE r.{id >= 0|ref = 7|at = 1}",
     "SELECT count(DISTINCT f.id) FROM receipts r JOIN (SELECT id, at FROM $source ORDER BY at LIMIT 1) f USING (at) WHERE r.ref = 8",
+    "WITH first AS NOT MATERIALIZED (SELECT id FROM $source ORDER BY at LIMIT 1) \
+     SELECT count(DISTINCT id) FROM (VALUES ((TABLE first)), ((TABLE first)), ((TABLE first))) readings (id)",
     "DELETE FROM receipts r WHERE id <> ($first); SELECT count(DISTINCT ref) FROM receipts",
     "DELETE FROM receipts r USING ($firsts) f WHERE r.ref = f.ref AND r.id <> f.id; SELECT count(DISTINCT ref) FROM receipts",
     "DELETE FROM receipts WHERE id NOT IN (SELECT id FROM ($firsts) f); SELECT count(DISTINCT ref) FROM receipts",

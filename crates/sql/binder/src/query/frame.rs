@@ -53,7 +53,7 @@ impl Scope<'_> {
                 "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column",
             )),
             _ => Ok(FrameOffset {
-                amount: self.invariant("ROWS or GROUPS", amount, Type::BigInt)?,
+                amount: self.frame_offset("ROWS or GROUPS", amount, Type::BigInt)?,
                 key_at_edge: None,
             }),
         };
@@ -67,6 +67,20 @@ impl Scope<'_> {
                 FrameEdge::Following(offset(it, Direction::Descending)?)
             }
         })
+    }
+
+    /// An offset is read at each row, but has one value for them all.
+    fn frame_offset(
+        &mut self,
+        clause: &'static str,
+        written: &Expression,
+        ty: Type,
+    ) -> Bound<Expr> {
+        let amount = self.invariant(clause, written, ty)?;
+        match self.is_unrepeatable(&amount) {
+            true => self.once_for_all_rows(amount),
+            false => Ok(amount),
+        }
     }
 
     fn range(
@@ -96,7 +110,7 @@ impl Scope<'_> {
         if !written.is_none_or(is_implicit) {
             return Err(unmeasurable(key_type));
         }
-        let amount = self.invariant("RANGE", amount, amount_type)?;
+        let amount = self.frame_offset("RANGE", amount, amount_type)?;
         let value = std::mem::replace(&mut key.value, Expr::Column(0));
         key.value = self.convert(Typed::new(value, key.ty), measure)?;
         key.ty = measure;

@@ -51,7 +51,7 @@ impl Scope<'_> {
         self.has_effects(call) && !reads_beside && (is_lateral || runs_with < own)
     }
 
-    fn outer_values_in(&self, call: &Expr) -> Vec<Expr> {
+    pub(super) fn outer_values_in(&self, call: &Expr) -> Vec<Expr> {
         let captures = self.levels.iter().flat_map(|level| &level.captures);
         let slots = captures.map(|it| it.slot);
         let read = slots.filter(|&slot| reads_slot(call, slot));

@@ -73,15 +73,24 @@ impl Scope<'_> {
     }
 }
 
+/// Whether a set stands in a CASE or a COALESCE, which could not keep it from being expanded. A
+/// [shared](Scope::share) operand may, since the binder has put it there and always reads it.
+fn has_set_in_a_choice(expr: &Expr, is_in_one: bool) -> bool {
+    use Operation::{Case, Coalesce, Once, Switch};
+    let is_inside = match expr {
+        Expr::Apply(Once(_), _) => false,
+        Expr::Apply(Case | Switch | Coalesce, _) => true,
+        _ if is_in_one && returns_set(expr) => return true,
+        _ => is_in_one,
+    };
+    expr.operands()
+        .iter()
+        .any(|it| has_set_in_a_choice(it, is_inside))
+}
+
 /// Extends `input` with the values of the sets in `exprs`, and makes those read them.
 pub fn expand_sets(mut input: Relation, exprs: &mut [Expr]) -> Bound<Relation> {
-    let in_choice = |part: &Expr| {
-        matches!(
-            part,
-            Expr::Apply(Operation::Case | Operation::Switch | Operation::Coalesce, _)
-        ) && holds_set(part)
-    };
-    if exprs.iter().any(|expr| contains(expr, &in_choice)) {
+    if exprs.iter().any(|it| has_set_in_a_choice(it, false)) {
         return Err(misplaced_set("CASE or COALESCE"));
     }
     check_width(exprs.iter().map(count_sets).sum())?;

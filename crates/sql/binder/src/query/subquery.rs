@@ -49,6 +49,22 @@ impl Scope<'_> {
         Ok(fields.map(|(value, _)| value).collect())
     }
 
+    /// Makes a subquery of `value`, which reads no columns, so that it is evaluated once each time
+    /// that this level's query runs.
+    pub(super) fn once_for_all_rows(&mut self, mut value: Expr) -> Bound<Expr> {
+        let outer = self.outer_values_in(&value).into_iter();
+        let captures = Vec::from_iter(outer.map(|value| Capture {
+            slot: self.inputs.slot(),
+            value,
+        }));
+        replace(&mut value, &mut |part| {
+            let capture = captures.iter().find(|it| it.value == *part)?;
+            Some(Expr::Parameter(capture.slot))
+        });
+        let row = Relation::Values(vec![vec![value]]);
+        self.call_subquery(SubqueryKind::Scalar, row, captures, Vec::new())
+    }
+
     fn correlated(&mut self, query: &ast::Query) -> Bound<Correlated> {
         if let Clause::Stored(place) = self.clause() {
             let message = format!("cannot use subquery in {place}");

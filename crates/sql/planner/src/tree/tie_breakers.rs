@@ -184,6 +184,7 @@ impl Fit {
     /// `None` if an index with these `keys` does not give the order `stated`.
     fn of(keys: &[Expr], stated: &[Ordered], conditions: &[Expr]) -> Option<Self> {
         let is_fixed = |key: &Expr| {
+            base::effort::progress(size_of_val(conditions));
             let mut sides = conditions.iter().filter_map(equal_sides);
             sides.any(|sides| sides.contains(&key))
         };
@@ -207,6 +208,7 @@ impl Fit {
 /// Whether the member is a table whose whole key is said to equal values of the `settled` columns.
 fn has_one_partner(member: &Member, conditions: &[Expr], settled: &Ids) -> bool {
     let is_given = |id: &Id| {
+        base::effort::progress(size_of_val(conditions));
         let gives = |key: &Expr, value| {
             *key == Expr::Column(*id) && reads_only(value, &|it| settled.contains(&it))
         };

@@ -24,10 +24,11 @@ use crate::Planner;
 pub enum Repetition {
     /// It is not, so its ties may fall either way.
     Never,
-    /// It is a statement of a routine, which its caller may call for each row. Each `ORDER BY` is extended.
-    InRoutine,
+    /// Its text may run elsewhere in the statement, as that of a view or of a routine may. Each
+    /// `ORDER BY` is extended.
+    Elsewhere,
     /// It is a side of a join, which may look up the partners of each row in it. The orders of windows
-    /// and aggregates are extended too. A side with a `LIMIT` is not looked up, and so runs once.
+    /// and aggregates are extended too. A side with a `LIMIT` is not looked up, and so counts as `Elsewhere`.
     Lookups,
     /// It reads values from an outer row. A `LIMIT` with no `ORDER BY` is given one too.
     Correlated,
@@ -37,7 +38,7 @@ impl Repetition {
     /// That of a subquery or a common table which reads outer values from these slots.
     pub fn given(slots: &[usize]) -> Self {
         match slots {
-            [] => Self::Never,
+            [] => Self::Elsewhere,
             _ => Self::Correlated,
         }
     }
@@ -45,25 +46,15 @@ impl Repetition {
 
 impl Planner {
     pub(crate) fn with_ties_broken(&self, mut shaped: Shaped, repetition: Repetition) -> Shaped {
-        self.break_ties(
-            &mut shaped.tree,
-            repetition.max(self.repetition_of_statement()),
-        );
+        self.break_ties(&mut shaped.tree, repetition);
         shaped
-    }
-
-    fn repetition_of_statement(&self) -> Repetition {
-        match self.is_in_routine {
-            true => Repetition::InRoutine,
-            false => Repetition::Never,
-        }
     }
 
     fn break_ties(&self, tree: &mut Rc<Tree>, repetition: Repetition) {
         let tree = Rc::make_mut(tree);
         self.break_ties_in_inputs(tree, repetition);
         match tree {
-            Tree::Sort { input, order } if repetition >= Repetition::InRoutine => {
+            Tree::Sort { input, order } if repetition >= Repetition::Elsewhere => {
                 self.extend_order(order, input, &[]);
             }
             Tree::Window(window) if repetition >= Repetition::Lookups => {
@@ -99,7 +90,7 @@ impl Planner {
                 return;
             }
             Tree::Limit(it) if repetition == Repetition::Lookups && it.may_drop_rows() => {
-                self.repetition_of_statement()
+                Repetition::Elsewhere
             }
             // Which rows it gives depends on other transactions too.
             Tree::Lock(_) => Repetition::Never,

@@ -12,6 +12,7 @@ mod statistics;
 mod system;
 mod tally;
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -20,7 +21,9 @@ use catalog::{Catalog, Oid, Privileges};
 use coordinator::Reader;
 use parser::ast::IsolationLevel;
 use planner::{NewRow, Target};
-use types::{Columns, Expr, Held, Inquiry, Operation, Service, SqlError, Value, Volatility, time};
+use types::{
+    Columns, Expr, Held, Inquiry, OnceId, Operation, Service, SqlError, Value, Volatility, time,
+};
 
 pub use blind_draws::BlindDraws;
 pub use draws::Draws;
@@ -179,7 +182,15 @@ impl Services<'_> {
         parameters: &[Value],
     ) -> Result<Value, SqlError> {
         let services = *self;
-        expr.evaluate(&Served { services, row }, parameters)
+        let shared = RefCell::default();
+        expr.evaluate(
+            &Served {
+                services,
+                row,
+                shared,
+            },
+            parameters,
+        )
     }
 
     /// The same of a row of expressions.
@@ -278,6 +289,8 @@ impl Context<'_> {
 struct Served<'a> {
     services: Services<'a>,
     row: &'a [Value],
+    /// What each [`Operation::Once`] of the expression has given, by its id.
+    shared: RefCell<Vec<(u32, Value)>>,
 }
 
 impl Columns for Served<'_> {
@@ -293,6 +306,20 @@ impl Columns for Served<'_> {
             return self.services.next_value_of_a_template(operands);
         }
         (self.services.answer(service, operands)?).ok_or_else(unanswered)
+    }
+
+    fn once(
+        &self,
+        OnceId(id): OnceId,
+        _: &Expr,
+        evaluate: &dyn Fn() -> Result<Value, SqlError>,
+    ) -> Result<Value, SqlError> {
+        if let Some((_, known)) = self.shared.borrow().iter().find(|it| it.0 == id) {
+            return Ok(known.clone());
+        }
+        let value = evaluate()?;
+        self.shared.borrow_mut().push((id, value.clone()));
+        Ok(value)
     }
 }
 

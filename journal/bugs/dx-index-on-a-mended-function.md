@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** [A fix](dx-similar-list-ending-in-a-colon.md) changed what an immutable function answers, and entries that are stored are not computed again. Any fix to a function or an operator can do that.
 
-**Fix.** [upgrade.md](../../docs/operating/upgrade.md#from-a-build-before-010) has a step, before the application starts, that checks every partial or expression index and builds again those that fail.
+**Fix.** [upgrade.md](../../docs/operating/upgrade-early.md#from-a-build-before-010) has a step, before the application starts, that checks every partial or expression index and builds again those that fail.
 Nodes do not do so by themselves, as PostgreSQL does not when a collation changes.
 
 **Test.** None in the tree, since it takes two versions. The step's command was run on a cluster that `47e81b5a` had filled: it built the two stale indexes again, left a sound one,

@@ -218,6 +218,8 @@ async fn a_serializable_failure_names_the_row_that_was_read() {
     let skew = format!("{skew}; {}", credit("skewed", 1));
     client.batch_execute(&skew).await.unwrap();
     rival.run(&credit("skewed", 2));
+    // This waits until the shard has heard of that commit. Until then only the oracle knows, and it knows no rows.
+    rival.run("SELECT FROM skewed WHERE id = 2 FOR UPDATE");
     let error = client.batch_execute("COMMIT").await.unwrap_err();
     let error = error.as_db_error().unwrap();
     assert_eq!(error.code().code(), "40001");

@@ -12,6 +12,7 @@
 //! | [`stand_ins`] | locks that a failed run or a proxy holds for others, which must make no cycle |
 //! | [`lost_oracle`] | how long a queue holds a row while its coordinator has no oracle |
 //! | [`refresh`] | a snapshot that moves |
+//! | [`stale_reads`] | the default level, for clients that take turns under a lock outside the database |
 //! | [`pipeline`] | a client's transactions that commit together |
 //! | [`split`] | how a row passes from one shard to another |
 //! | [`merge`] | how two idle shards could become one. The database does not do this |
@@ -51,6 +52,7 @@ pub mod row;
 pub mod search;
 pub mod set_aside;
 pub mod split;
+pub mod stale_reads;
 pub mod stand_ins;
 pub mod standby;
 #[cfg(test)]

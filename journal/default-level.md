@@ -74,7 +74,7 @@ a commit in that epoch would be admitted.
 
 ## What stays silent
 
-- A transaction that polls, or hears of a commit outside the database, does not see it.
+- A transaction that polls, or hears of a commit outside the database, did not see it. That overdrew an account, and [has its own rule now](stale-reads.md).
 - One that draws 5 and then updates a row can commit after one that drew 6. A named level refuses that.
 - A read *before* a lock is as old as it was, as at READ COMMITTED.
 - `SET TRANSACTION SNAPSHOT` asks for the past, and so counts as naming a level.

@@ -21,10 +21,11 @@ var (
 	warehouses = flag.Int("warehouses", 4, "how many warehouses")
 	threads    = flag.Int("threads", 16, "how many terminals, which never stop to think")
 	duration   = flag.Duration("time", 30*time.Second, "how long to run")
-	isolation  = flag.String("isolation", "read committed", "read committed, repeatable read or serializable")
+	isolation  = flag.String("isolation", "read committed", "read committed, repeatable read, serializable, or default to name none")
 )
 
 var levels = map[string]sql.IsolationLevel{
+	"default":         sql.LevelDefault,
 	"read committed":  sql.LevelReadCommitted,
 	"repeatable read": sql.LevelRepeatableRead,
 	"serializable":    sql.LevelSerializable,

@@ -1,6 +1,6 @@
 # A cursor that has yet to read shows commits that followed its opening
 
-Status: mended, but for `SKIP LOCKED` at the default level
+Status: mended
 
 **Found by** a developer, while weighing retries beside a cursor. A tester of locks found what the first fix cost.
 
@@ -29,8 +29,11 @@ At first every statement put it off, for every cursor. That was a wrong guess: l
 None of those gets `40001` where 0.4.0 gave PostgreSQL's answer.
 
 A tester of locks then ran queue workers, which declare a `SKIP LOCKED` cursor, update a shared row and fetch. 522 of 697 transactions failed, against none before, since a job that had gone counted as a change.
-So at the default level such a cursor is not checked, if it reads only what it locks. As in 0.4.0, it can then give a job that was added after its opening, for which there is an expected failure.
+So at the default level such a cursor is not checked, if it reads only what it locks. In 0.4.1 it could then give a job that was added after its opening.
 Of that tester's 1,200 random schedules, 29 had become right and 15 newly got `40001`. That count was not repeated.
+
+Since 0.5.0 such a cursor has an opening too, and its search is still unchecked. Once the snapshot has passed the opening, it reads each candidate as of then, and drops those that were absent or failed its filter.
+It does that before it locks them: passing over a row after locking it would keep the job from other workers until the commit. A lock may itself move the snapshot, so new rows are passed over afterwards too.
 
 **Test.** `cursor_snapshots` in `sim`'s `waits`, with the planted `show-a-cursor-later-commits`, and `./dev known-bugs cursor_snapshots`.
 

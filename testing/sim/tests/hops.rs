@@ -35,6 +35,7 @@ const BEGIN: &str = "BEGIN";
 const BEGIN_READ_COMMITTED: &str = "BEGIN ISOLATION LEVEL READ COMMITTED";
 const READ: &str = "SELECT balance FROM accounts WHERE id = $1";
 const READ_PAYEE: &str = "SELECT balance FROM accounts WHERE id = $2";
+const COUNT: &str = "SELECT count(*) FROM totals WHERE id < 9";
 const DEBIT: &str = "UPDATE accounts SET balance = balance - 5 WHERE id = $1";
 const CREDIT: &str = "UPDATE accounts SET balance = balance + 5 WHERE id = $2";
 const RECORD: &str = "INSERT INTO transfers VALUES ($3, $1, $2, 5)";
@@ -73,7 +74,7 @@ enum Pace {
 }
 
 /// Each form, with its hops.
-const TABLE: [(&str, &[&str], Pace, u32); 14] = [
+const TABLE: [(&str, &[&str], Pace, u32); 16] = [
     ("point read", &[READ], Pace::Whole, 4),
     ("one update", &[DEBIT], Pace::Whole, 9),
     (
@@ -126,6 +127,18 @@ const TABLE: [(&str, &[&str], Pace, u32); 14] = [
         &[BEGIN, READ_PAYEE, DEBIT, COMMIT],
         Pace::OneAtATime,
         21,
+    ),
+    (
+        "a later read by key",
+        &[BEGIN, READ_PAYEE, READ, DEBIT, COMMIT],
+        Pace::OneAtATime,
+        25,
+    ),
+    (
+        "a later scan",
+        &[BEGIN, READ_PAYEE, COUNT, DEBIT, COMMIT],
+        Pace::OneAtATime,
+        27,
     ),
     (
         "a read behind a lock",

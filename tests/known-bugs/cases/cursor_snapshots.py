@@ -64,3 +64,15 @@ def a_queues_cursor_gives_no_job_that_followed_its_opening(db):
     """journal/bugs/unread-cursor-shows-later-commits.md."""
     jobs = jobs_fetched_after(db, "INSERT INTO jobs VALUES (4)")
     expect(jobs == [1, 2, 3], f"the cursor gave {jobs}")
+
+
+@case("wrong")
+def a_queues_cursor_leaves_to_others_the_jobs_that_became_ready_after_its_opening(db):
+    worker, rival = db.session(0), db.session(1)
+    ready = "SELECT id FROM jobs WHERE is_ready ORDER BY id FOR UPDATE SKIP LOCKED"
+    rival("CREATE TABLE jobs (id int PRIMARY KEY, is_ready bool); INSERT INTO jobs VALUES (1, true), (2, false)")
+    rival("CREATE TABLE runs (id int PRIMARY KEY, n int); INSERT INTO runs VALUES (1, 0)")
+    worker("BEGIN", f"DECLARE queue CURSOR FOR {ready}")
+    rival("UPDATE jobs SET is_ready = true WHERE id = 2; INSERT INTO jobs VALUES (3, true); UPDATE runs SET n = 1 WHERE id = 1")
+    taken = worker("UPDATE runs SET n = n + 1 WHERE id = 1", "FETCH ALL queue"), rival(ready)
+    expect(taken == ([(1,)], [(2,), (3,)]), f"the cursor and its rival took {taken}")

@@ -57,6 +57,10 @@ pub struct SessionState {
     pub(crate) replication: crate::replication::ReplicationState,
     /// Whether its transaction was opened by BEGIN, and so may stay open for long.
     pub(crate) is_in_block: bool,
+    /// Whether its transaction was READ ONLY when it took its snapshot, under no savepoint that could undo that.
+    pub(crate) began_read_only: bool,
+    /// How much its client had sent when the running statement began.
+    pub(crate) arrival: coordinator::Arrival,
     pub(crate) sequences: RefCell<Rc<Sequences>>,
     pub(crate) draws: RefCell<Draws>,
     pub(crate) blind_draws: RefCell<crate::execute::BlindDraws>,

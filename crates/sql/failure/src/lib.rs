@@ -69,6 +69,7 @@ impl From<TxnError> for Failure {
             ),
             TxnError::Conflict(_) => (Cause::Conflict, conflict()),
             TxnError::ReadBehindLock(_) => (Cause::Conflict, read_behind_lock()),
+            TxnError::ActsOnStaleRead => (Cause::Conflict, stale_read()),
             TxnError::Deadlock if base::planted!("call-a-deadlock-unknown") => {
                 return TxnError::OutcomeUnknown.into();
             }
@@ -362,6 +363,14 @@ fn read_behind_lock() -> SqlError {
         "Run the transaction again. Taking locks before reading avoids this. To keep one snapshot \
          whatever is locked, use BEGIN ISOLATION LEVEL REPEATABLE READ.",
     )
+}
+
+fn stale_read() -> SqlError {
+    let detail = "An earlier read gave data that another transaction had already changed, because this \
+                  transaction's snapshot could not move forward. So it may not write or lock anything.";
+    conflict()
+        .with_detail(detail)
+        .with_hint("Run the transaction again.")
 }
 
 fn conflict() -> SqlError {

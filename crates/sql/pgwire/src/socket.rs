@@ -46,6 +46,7 @@ pub fn split(stream: Box<dyn Stream>, hang_up: HangUp) -> (Input, Output) {
         hang_up,
         framer: Framer::default(),
         peeked: VecDeque::new(),
+        receipts: 0,
         charge: Charge::default(),
     };
     let output = Output {
@@ -71,12 +72,19 @@ pub struct Input {
     framer: Framer,
     /// Batches that have been cut from the buffer ahead of their turn.
     peeked: VecDeque<Batch>,
+    /// How many reads have brought bytes.
+    receipts: u64,
     charge: Charge,
 }
 
 impl Input {
     pub fn charge_to(&mut self, memory: &Memory) {
         self.charge = memory.charge();
+    }
+
+    /// A count that rises whenever more of the client's bytes arrive.
+    pub fn receipts(&self) -> u64 {
+        self.receipts
     }
 
     /// One of the untagged packets that open a connection.
@@ -168,6 +176,7 @@ impl Input {
                 return Poll::Ready(Err(Error::Closed));
             }
             self.framer.push(space.filled());
+            self.receipts += 1;
             Poll::Ready(Ok(()))
         })
         .await

@@ -67,6 +67,9 @@ impl Transaction {
             }
             return Ok(None);
         }
+        if !base::planted!("commit-while-stale") {
+            self.check_fresh()?;
+        }
         if self.has_logged_changes() {
             Box::pin(self.write_change_log()).await?;
         }

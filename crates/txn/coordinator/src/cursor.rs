@@ -12,12 +12,16 @@
 //! A cursor that awaits its first fetch is spared that conflict where it can be. If its keys are known,
 //! the snapshot moves only if those are unchanged. If not, a statement that only reads moves the snapshot
 //! only when it must.
+//!
+//! A queue's cursor takes whichever rows are free, and others are always changing those. So its search
+//! is not checked, and it passes over the rows that it would not have found at its opening.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
 
 use base::{Key, TableId, Timestamp, TxnId};
+use bytes::Bytes;
 use futures_util::future::{try_join, try_join_all};
 use protocol::{Reads, Refusal, Written};
 use types::ColumnSet;
@@ -34,6 +38,8 @@ pub struct Opening {
     is_dated: Cell<bool>,
     /// Nothing after its first fetch.
     awaited: RefCell<Awaited>,
+    /// Whether it reads only to find rows that it can lock without waiting.
+    is_of_a_queue: bool,
 }
 
 /// What a cursor would rather read before the snapshot moves.
@@ -45,6 +51,8 @@ pub enum Awaited {
     Tables(Vec<TableId>),
     /// Whatever its routines read.
     Anything,
+    /// Nothing, since it is a queue's.
+    FreeRows,
 }
 
 /// Those of one transaction's cursors.
@@ -128,6 +136,7 @@ impl Reader {
         let opening = Rc::new(Opening {
             timestamp: snapshot.current().into(),
             is_dated: false.into(),
+            is_of_a_queue: matches!(awaited, Awaited::FreeRows),
             awaited: awaited.into(),
         });
         let Openings(all) = &mut read_tracker.borrow_mut().openings;
@@ -137,9 +146,42 @@ impl Reader {
         Some(opening)
     }
 
+    /// Whether this is the reader of a queue's cursor, and the snapshot has moved past its opening.
+    pub fn is_past_opening_of_queue(&self) -> bool {
+        (self.snapshot.opening.as_ref())
+            .is_some_and(|it| it.is_of_a_queue && it.is_before(self.snapshot()))
+    }
+
+    /// If so, what was at `keys` when the cursor was opened.
+    pub async fn rows_at_opening_of_queue(
+        &self,
+        keys: &[Key],
+    ) -> Result<Option<Vec<Option<Bytes>>>, TxnError> {
+        let is_passed = |_: &_| self.is_past_opening_of_queue();
+        let Some(opening) = self.snapshot.opening.as_ref().filter(is_passed) else {
+            return Ok(None);
+        };
+        let mut earlier = self.clone().untracked();
+        earlier.snapshot.timestamp = opening.timestamp.get();
+        Box::pin(earlier.get(keys)).await.map(Some)
+    }
+
     /// Fails if this is a cursor's reader, and the rows that it has just locked tell of a later commit.
     /// At the default level a locked row may have newer values, as in PostgreSQL, but may not be new.
-    pub async fn check_locked(&self, keys: &[Key], written: &[Written]) -> Result<(), TxnError> {
+    /// A queue's cursor passes over one that is.
+    pub async fn check_locked(
+        &self,
+        keys: &[Key],
+        written: &mut [Written],
+    ) -> Result<(), TxnError> {
+        if let Some(rows) = self.rows_at_opening_of_queue(keys).await? {
+            let new = written
+                .iter_mut()
+                .zip(rows)
+                .filter(|(_, row)| row.is_none());
+            new.for_each(|(written, _)| *written = Written::Skipped);
+            return Ok(());
+        }
         let (snapshot, now) = (&self.snapshot, self.snapshot());
         if !snapshot
             .opening
@@ -158,13 +200,21 @@ impl Reader {
             Written::Skipped => false,
             _ => !is_default_level,
         };
-        let locked = keys.iter().zip(written).filter(|(_, it)| counts(it));
+        let locked = keys.iter().zip(&*written).filter(|(_, it)| counts(it));
         let extent = |read_set: &mut ReadSet| locked.for_each(|(key, _)| read_set.add_key(key));
         Box::pin(snapshot.check_since_opening(&self.shared, now, columns, extent)).await
     }
 }
 
 impl Snapshot {
+    /// Whether a cursor of its transaction is open, and is to show nothing as late as `timestamp`.
+    pub(crate) fn has_cursor_before(&self, timestamp: Timestamp) -> bool {
+        self.read_tracker.as_ref().is_some_and(|read_tracker| {
+            let Openings(all) = &read_tracker.borrow().openings;
+            (all.iter().filter_map(Weak::upgrade)).any(|it| it.is_before(timestamp))
+        })
+    }
+
     /// Fails if a cursor has just read what was otherwise at its opening.
     pub async fn check_cursors_read(
         &self,
@@ -172,7 +222,7 @@ impl Snapshot {
         columns: ColumnSet,
         extent: impl FnOnce(&mut ReadSet),
     ) -> Result<(), TxnError> {
-        if self.opening.is_none() {
+        if self.opening.as_ref().is_none_or(|it| it.is_of_a_queue) {
             return Ok(());
         }
         Box::pin(async {

@@ -18,8 +18,9 @@ use std::rc::Rc;
 use base::{Key, Timestamp, TxnId};
 use bytes::Bytes;
 use oracle::{CatalogEpoch, Stamp, Unavailable};
-use protocol::{Caller, ReadNewest, Refusal, ToShard, WriteBasis};
+use protocol::{Caller, ReadNewest, ToShard, WriteBasis};
 
+use crate::freshness::newest_unless_down;
 use crate::snapshot::Snapshot;
 use crate::{Coordinator, Isolation, OwnWrites, Transaction, TxnError};
 
@@ -71,14 +72,7 @@ impl Coordinator {
         let verb = ReadNewest { caller, key };
         Some(async move {
             let request = ToShard { route, verb };
-            let newest = match router.call(&request).await {
-                Ok(newest) => newest,
-                // To ask again would double the wait for a shard that is down.
-                Err(refusal @ (Refusal::NotLeader(_) | Refusal::NoMajority)) => {
-                    return Err(refusal.into());
-                }
-                Err(_) => None,
-            };
+            let newest = newest_unless_down(router.call(&request).await)?;
             Ok(newest.map(|it| EarlyRow {
                 key: request.verb.key,
                 row: it.row,

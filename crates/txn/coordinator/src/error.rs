@@ -13,6 +13,8 @@ pub enum TxnError {
     StaleRead(Key),
     #[error("a read would be older than one of the transaction's locks")]
     ReadBehindLock(Key),
+    #[error("the transaction has read something that was already out of date")]
+    ActsOnStaleRead,
     #[error(
         "another transaction changed the schema, or a row that this one had read, as it committed"
     )]

@@ -18,6 +18,8 @@
 //!
 //! Either way all of its reads are of one snapshot, and each is what READ COMMITTED could have given.
 //! A transaction whose client named its level has no fences, and keeps PostgreSQL's meaning.
+//!
+//! Those are *lock fences*. A statement's arrival raises a [weaker kind](crate::freshness).
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -31,6 +33,7 @@ use types::{Action, ColumnSet};
 
 use crate::column_read_set::ColumnReadSet;
 use crate::coordinator::Shared;
+use crate::freshness::{Arrival, Freshness};
 use crate::pieces::Fate;
 use crate::read_set::{ReadSet, add_table_tombstones};
 use crate::refresh::ReadCounts;
@@ -44,10 +47,26 @@ const MAX_HELD_KEYS: usize = 64;
 /// that has moved needs no more checks. More, or any span, might be checked again after every write.
 const MAX_KEYS_TO_CHECK_FIRST: usize = 64;
 
-/// A time after some sights, which is chosen when it is first needed.
+/// What a fence follows, which decides what becomes of a read that cannot be held to it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FenceKind {
+    /// A sight. The read fails.
+    Lock,
+    /// The arrival of a statement. The read is as of the snapshot, and its transaction is stale.
+    Arrival,
+}
+
+/// A time after some sights, or after a statement's arrival, which is chosen when it is first needed.
 pub struct Fence {
-    txn: TxnId,
+    pub(crate) txn: TxnId,
+    kind: FenceKind,
+    /// Of an arrival fence: the lock fence before it, to which its reads are held even if they are stale.
+    lock_fence: Option<Rc<Fence>>,
     stamp: OnceCell<Stamp>,
+    /// Whether the oracle has been asked for that, so that it may be older than a later statement.
+    is_requested: Cell<bool>,
+    /// Whether the earlier reads have been gathered, to check them for a move here.
+    has_begun_a_move: Cell<bool>,
     /// Whether the one attempt to move the snapshot here has succeeded.
     has_moved: OnceCell<bool>,
     /// Of the reads behind it. They hold at its timestamp, so they do not keep the snapshot from there.
@@ -69,6 +88,36 @@ pub struct Sights {
     ignores_found_rows: HashSet<base::TableId>,
     /// Where the snapshot is being moved to, or last was.
     destination: Timestamp,
+    pub freshness: Freshness,
+}
+
+/// A read's answer, or an error that tells of the rows as an answer does.
+pub(crate) type Outcome<T> = Result<T, TxnError>;
+
+/// One request's worth of reading, which can be made at any timestamp.
+pub(crate) trait FencedRead<T> {
+    async fn at(&mut self, timestamp: Timestamp) -> Result<T, TxnError>;
+
+    /// Notes what `answer` has told of. It is `None` after an error.
+    fn note_extent(&self, answer: Option<&T>, read_set: &mut ReadSet);
+
+    /// True only if nobody could tell the two answers apart.
+    fn are_alike(&self, one: &T, other: &T) -> bool;
+
+    /// The outer error tells nothing of the rows.
+    async fn outcome_at(&mut self, timestamp: Timestamp) -> Result<Outcome<T>, TxnError> {
+        match self.at(timestamp).await {
+            outcome @ (Ok(_) | Err(TxnError::Sql(_))) => Ok(outcome),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// What must be unchanged since `snapshot` for `outcome` to hold.
+    fn reads(&self, outcome: &Outcome<T>, columns: ColumnSet, snapshot: Timestamp) -> Vec<Reads> {
+        let mut read_set = ColumnReadSet::default();
+        read_set.add(columns, |it| self.note_extent(outcome.as_ref().ok(), it));
+        read_set.to_reads(snapshot)
+    }
 }
 
 /// What a statement that takes explicit locks has read, other than to find the rows to lock.
@@ -82,26 +131,56 @@ pub struct LockingReads {
 }
 
 impl Fence {
-    fn new(txn: TxnId) -> Rc<Self> {
+    fn new(txn: TxnId, kind: FenceKind, lock_fence: Option<Rc<Self>>) -> Rc<Self> {
         Rc::new(Self {
             txn,
+            kind,
+            lock_fence,
             stamp: OnceCell::new(),
+            is_requested: Cell::new(false),
+            has_begun_a_move: Cell::new(false),
             has_moved: OnceCell::new(),
             reads: Cell::default(),
         })
+    }
+
+    fn on_lock(txn: TxnId) -> Rc<Self> {
+        Self::new(txn, FenceKind::Lock, None)
+    }
+
+    pub(crate) fn on_arrival(txn: TxnId, lock_fence: Option<Rc<Self>>) -> Rc<Self> {
+        Self::new(txn, FenceKind::Arrival, lock_fence)
+    }
+
+    pub(crate) fn is_requested(&self) -> bool {
+        self.is_requested.get()
+    }
+
+    pub(crate) fn has_begun_a_move(&self) -> bool {
+        self.has_begun_a_move.get()
+    }
+
+    pub(crate) fn has_failed_to_move(&self) -> bool {
+        self.has_moved.get() == Some(&false)
     }
 
     pub fn count_read(&self, count: impl FnOnce(ReadCounts) -> ReadCounts) {
         self.reads.update(count);
     }
 
-    async fn stamp(&self, shared: &Shared) -> Result<Stamp, TxnError> {
+    pub(crate) async fn stamp(&self, shared: &Shared) -> Result<Stamp, TxnError> {
+        self.is_requested.set(true);
         let now = || shared.while_holding_locks(shared.oracle.now());
         Ok(*self.stamp.get_or_try_init(now).await?)
     }
 }
 
 impl Sights {
+    /// Whether any shard has answered a write or a lock of the transaction's.
+    pub fn has_locks(&self) -> bool {
+        self.progress.iter().next().is_some()
+    }
+
     /// Whether `change` is all but certain to conflict if its row is newer than the snapshot.
     pub fn has_read_what_is_changed_by(&self, key: &Key, change: &Change) -> bool {
         let Some(read) = self.read_set.columns_at(key) else {
@@ -134,35 +213,72 @@ impl Snapshot {
         self.with_sights(|it| it.ignores_found_rows.contains(&table)) == Some(true)
     }
 
-    /// Its fence with that one's time, unless the snapshot is past it already.
-    async fn fence_ahead(&self, shared: &Shared) -> Result<Option<(&Fence, Stamp)>, TxnError> {
-        let Some(fence) = self.fence.as_deref() else {
+    /// Its fence of this kind. A stale transaction heeds no arrival fence.
+    pub(crate) fn fence_of(&self, kind: FenceKind) -> Option<&Rc<Fence>> {
+        let fence = self.fence.as_ref()?;
+        match (kind, fence.kind) {
+            (FenceKind::Lock, FenceKind::Lock) => Some(fence),
+            (FenceKind::Lock, FenceKind::Arrival) => fence.lock_fence.as_ref(),
+            (FenceKind::Arrival, FenceKind::Arrival) if !self.is_stale() => Some(fence),
+            (FenceKind::Arrival, _) => None,
+        }
+    }
+
+    /// That fence with its time.
+    async fn stamped_fence(
+        &self,
+        shared: &Shared,
+        kind: FenceKind,
+    ) -> Result<Option<(&Fence, Stamp)>, TxnError> {
+        let Some(fence) = self.fence_of(kind) else {
             return Ok(None);
         };
-        let stamp = fence.stamp(shared).await?;
-        Ok((stamp.timestamp > self.current()).then_some((fence, stamp)))
+        let stamp = match kind {
+            FenceKind::Lock => Some(fence.stamp(shared).await?),
+            FenceKind::Arrival => self.stamp_or_go_stale(shared, fence).await,
+        };
+        Ok(stamp.map(|stamp| (&**fence, stamp)))
+    }
+
+    /// The same, unless the snapshot is past it already.
+    async fn fence_ahead(
+        &self,
+        shared: &Shared,
+        kind: FenceKind,
+    ) -> Result<Option<(&Fence, Stamp)>, TxnError> {
+        let stamped = self.stamped_fence(shared, kind).await?;
+        Ok(stamped.filter(|(_, stamp)| stamp.timestamp > self.current()))
+    }
+
+    /// The later of its two fences, with its time.
+    async fn last_fence(&self, shared: &Shared) -> Result<Option<(&Fence, Stamp)>, TxnError> {
+        match self.stamped_fence(shared, FenceKind::Arrival).await? {
+            None => self.stamped_fence(shared, FenceKind::Lock).await,
+            on_arrival => Ok(on_arrival),
+        }
     }
 
     /// The latest time that its reads can tell of. A fence that has no timestamp takes one now.
     pub async fn newest_shown(&self, shared: &Shared) -> Result<Timestamp, TxnError> {
-        let ahead = self.fence_ahead(shared).await?;
-        Ok(ahead.map_or(self.current(), |(_, stamp)| stamp.timestamp))
+        let fenced_at = self.last_fence(shared).await?.map(|(_, it)| it.timestamp);
+        Ok(self.current().max(fenced_at.unwrap_or_default()))
     }
 
-    /// Makes one read by `read`, which is given the timestamp to make it at. `extent` notes what an
-    /// outcome has told of, in these `columns`.
-    pub async fn read_fenced<T>(
+    /// Makes one read, of which these `columns` will be used, and notes it.
+    pub(crate) async fn read_fenced<T>(
         &self,
         shared: &Rc<Shared>,
         columns: ColumnSet,
-        read: impl AsyncFnOnce(Timestamp) -> Result<T, TxnError>,
-        extent: impl Fn(Option<&T>, &mut ReadSet),
+        read: &mut impl FencedRead<T>,
     ) -> Result<T, TxnError> {
-        let outcome = match self.fence {
-            None => read(self.current()).await,
-            Some(_) => Box::pin(self.read_behind_fence(shared, columns, read, &extent)).await?,
+        let outcome = match self.fence.as_deref() {
+            None => read.at(self.current()).await,
+            Some(fence) if fence.kind == FenceKind::Arrival => {
+                Box::pin(self.read_after_arrival(shared, fence, read, columns)).await?
+            }
+            Some(_) => Box::pin(self.read_behind_lock(shared, columns, read)).await?,
         };
-        let extent = |read_set: &mut ReadSet| extent(outcome.as_ref().ok(), read_set);
+        let extent = |read_set: &mut ReadSet| read.note_extent(outcome.as_ref().ok(), read_set);
         self.note_columns(columns, extent);
         if let Ok(_) | Err(TxnError::Sql(_)) = outcome {
             self.check_cursors_read(shared, columns, extent).await?;
@@ -170,16 +286,15 @@ impl Snapshot {
         outcome
     }
 
-    /// The inner result is that of the read, and the outer one says whether it may be used.
-    async fn read_behind_fence<T>(
+    /// The outer result says whether the outcome may be used.
+    async fn read_behind_lock<T>(
         &self,
         shared: &Rc<Shared>,
         columns: ColumnSet,
-        read: impl AsyncFnOnce(Timestamp) -> Result<T, TxnError>,
-        extent: &impl Fn(Option<&T>, &mut ReadSet),
-    ) -> Result<Result<T, TxnError>, TxnError> {
-        let Some((fence, stamp)) = self.fence_ahead(shared).await? else {
-            return Ok(read(self.current()).await);
+        read: &mut impl FencedRead<T>,
+    ) -> Result<Outcome<T>, TxnError> {
+        let Some((fence, stamp)) = self.fence_ahead(shared, FenceKind::Lock).await? else {
+            return Ok(read.at(self.current()).await);
         };
         let suits = shared.may_read_at(fence.txn, self.epoch(), stamp).await;
         let move_to_fence =
@@ -188,19 +303,10 @@ impl Snapshot {
             true => stamp.timestamp,
             false => self.current(),
         };
-        let reading = async {
-            match read(at).await {
-                // Such an error tells of the rows as an answer does.
-                outcome @ (Ok(_) | Err(TxnError::Sql(_))) => Ok(outcome),
-                Err(error) => Err(error),
-            }
-        };
         let moving = async { Ok(self.had_better_move(stamp) && move_to_fence().await?) };
-        let (outcome, has_moved) = try_join(reading, moving).await?;
+        let (outcome, has_moved) = try_join(read.outcome_at(at), moving).await?;
         if !has_moved {
-            let mut read_set = ColumnReadSet::default();
-            read_set.add(columns, |read_set| extent(outcome.as_ref().ok(), read_set));
-            let reads = read_set.to_reads(self.current());
+            let reads = read.reads(&outcome, columns, self.current());
             if let Some(key) = self.changed_among(shared, fence, stamp, reads).await?
                 && !move_to_fence().await?
                 && !base::planted!("read-past-a-fence-unchecked")
@@ -215,9 +321,12 @@ impl Snapshot {
     fn had_better_move(&self, to: Stamp) -> bool {
         let read_tracker = self.read_tracker.as_ref().expect("it has a fence").borrow();
         let mut awaited = read_tracker.openings.awaited_before(to.timestamp);
-        if !self.takes_rows && awaited.next().is_some() {
-            return false;
-        }
+        (self.takes_rows || awaited.next().is_none()) && self.has_read_few_keys()
+    }
+
+    /// Whether all that it has read is a few rows, by key.
+    pub(crate) fn has_read_few_keys(&self) -> bool {
+        let read_tracker = self.read_tracker.as_ref().expect("it has a fence").borrow();
         let by_column = read_tracker.sights.iter().flat_map(|it| it.read_set.each());
         let counts = by_column
             .chain([&read_tracker.read_set])
@@ -226,7 +335,7 @@ impl Snapshot {
     }
 
     /// A key among `reads` that would be read otherwise at the fence, if there is one.
-    async fn changed_among(
+    pub(crate) async fn changed_among(
         &self,
         shared: &Shared,
         fence: &Fence,
@@ -249,7 +358,7 @@ impl Snapshot {
     }
 
     /// Whether the snapshot is at the fence, once that has been tried.
-    async fn move_to_fence(
+    pub(crate) async fn move_to_fence(
         &self,
         shared: &Shared,
         fence: &Fence,
@@ -276,6 +385,7 @@ impl Snapshot {
             is_free.then_some(read_tracker.reads.begun - own.begun)
         };
         let begun = other_reads_begun();
+        fence.has_begun_a_move.set(true);
         if begun.is_none() {
             return Ok(false);
         }
@@ -290,7 +400,9 @@ impl Snapshot {
         let progress = progress.expect("it has a fence");
         let changed = self.changed_among(shared, fence, stamp, reads);
         let (changed, ()) = try_join(changed, progress.confirm(shared, fence.txn)).await?;
-        if changed.is_some() || other_reads_begun() != begun {
+        // The reads of a stale transaction are no longer checked against its arrival fence.
+        let is_abandoned = fence.kind == FenceKind::Arrival && self.is_stale();
+        if changed.is_some() || other_reads_begun() != begun || is_abandoned {
             base::rare!("txn: a snapshot cannot move to its fence");
             self.with_sights(|sights| sights.destination = from);
             return Ok(false);
@@ -321,31 +433,36 @@ impl Snapshot {
 
 impl Transaction {
     /// Puts a REPEATABLE READ transaction that has yet to read or write at the default level.
-    pub fn fence_reads(&mut self) {
+    /// `arrival` is that of the statement for which its snapshot was requested, if it is known.
+    pub fn fence_reads(&mut self, arrival: Option<Arrival>) {
         let read_tracker = self.snapshot.read_tracker.as_ref().expect("it is isolated");
-        read_tracker.borrow_mut().sights = Some(Sights::default());
+        read_tracker.borrow_mut().sights = Some(Sights {
+            freshness: Freshness::since(arrival),
+            ..Sights::default()
+        });
     }
 
     /// Whether its present statement follows a sight.
     pub fn is_behind_a_fence(&self) -> bool {
-        self.snapshot.fence.is_some()
+        self.snapshot.fence_of(FenceKind::Lock).is_some()
     }
 
     pub fn has_fences(&self) -> bool {
         self.snapshot.with_sights(|_| ()).is_some()
     }
 
-    /// Puts the reads of the statement that is about to begin behind all sights so far. Returns whether
-    /// that took a new fence.
-    pub fn begin_statement(&mut self) -> bool {
+    /// Puts the reads of the statement that is about to begin behind all sights so far, and behind
+    /// its `arrival` if it is given. Returns whether that took a new lock fence.
+    pub fn begin_statement(&mut self, arrival: Option<Arrival>) -> bool {
         let has_new = self.snapshot.with_sights(|sights| {
             // A rollback to a savepoint may have changed it.
             sights.progress.clone_from(&self.progress);
             std::mem::take(&mut sights.has_new) && !base::planted!("raise-no-fence")
         });
         if has_new == Some(true) {
-            self.snapshot.fence = Some(Fence::new(self.id));
+            self.snapshot.fence = Some(Fence::on_lock(self.id));
         }
+        self.fence_arrival(arrival);
         has_new == Some(true)
     }
 
@@ -438,12 +555,11 @@ impl Transaction {
     ) -> Result<(), TxnError> {
         let (snapshot, shared) = (&self.snapshot, &*self.shared);
         let _under_way = snapshot.begin_read();
-        if let Some(fence) = snapshot.fence.as_deref() {
+        if let Some((fence, mut stamp)) = snapshot.last_fence(shared).await? {
             let mut read_set = ColumnReadSet::default();
             for (key, columns) in fates.iter().filter_map(columns_judged) {
                 read_set.add(columns, |read_set| read_set.add_key(key));
             }
-            let mut stamp = fence.stamp(shared).await?;
             stamp.timestamp = stamp.timestamp.max(snapshot.current());
             let changed =
                 snapshot.changed_among(shared, fence, stamp, read_set.to_reads(judged_at));
@@ -476,19 +592,25 @@ fn columns_judged(fate: &Fate) -> Option<(&Key, ColumnSet)> {
 }
 
 impl Reader {
-    /// A transaction that reads as of its fence, if definitions have changed between its snapshot and that.
-    pub async fn in_epoch_of_fence(&self) -> Result<Option<Transaction>, TxnError> {
-        let ahead = self.snapshot.fence_ahead(&self.shared).await?;
+    /// A transaction that reads as of its fence of this kind, if definitions have changed between its
+    /// snapshot and that.
+    pub async fn in_epoch_of_fence(
+        &self,
+        kind: FenceKind,
+    ) -> Result<Option<Transaction>, TxnError> {
+        let ahead = self.snapshot.fence_ahead(&self.shared, kind).await?;
         let later = ahead.filter(|(_, stamp)| stamp.catalog != self.snapshot.epoch());
         Ok(later.map(|(_, stamp)| Transaction::new(&self.shared, stamp, WriteBasis::Snapshot)))
     }
 
     /// The same, even if a read has moved the snapshot there, as one may after its statement was planned.
-    pub async fn in_later_epoch_of_fence(&self) -> Result<Option<Transaction>, TxnError> {
-        let Some(fence) = &self.snapshot.fence else {
+    pub async fn in_later_epoch_of_fence(
+        &self,
+        kind: FenceKind,
+    ) -> Result<Option<Transaction>, TxnError> {
+        let Some((_, stamp)) = self.snapshot.stamped_fence(&self.shared, kind).await? else {
             return Ok(None);
         };
-        let stamp = fence.stamp(&self.shared).await?;
         let later = || Transaction::new(&self.shared, stamp, WriteBasis::Snapshot);
         Ok((stamp.catalog > self.snapshot.catalog).then(later))
     }
@@ -498,7 +620,7 @@ impl LockingReads {
     /// For each lock that the statement has just been given or refused.
     pub fn note_lock(&self, statement: &Reader) {
         if !base::planted!("lock-and-read-in-one-statement-unfenced") {
-            self.fence.replace(Some(Fence::new(statement.txn)));
+            self.fence.replace(Some(Fence::on_lock(statement.txn)));
         }
     }
 
@@ -519,7 +641,7 @@ impl LockingReads {
         let Reader {
             snapshot, shared, ..
         } = &self.reader(statement);
-        let Some((fence, stamp)) = snapshot.fence_ahead(shared).await? else {
+        let Some((fence, stamp)) = snapshot.fence_ahead(shared, FenceKind::Lock).await? else {
             return Ok(());
         };
         let reads = self.read_set.borrow().to_reads(snapshot.current());

@@ -1,7 +1,8 @@
 //! The coordinator's half of a transaction: reads at a snapshot, and two-phase commit over shards.
 //!
 //! That is REPEATABLE READ, which keeps a `read_set` so that it can `refresh` its snapshot.
-//! At the default level a `fence` also keeps its reads from being older than its locks.
+//! At the default level a `fence` also keeps its reads from being older than its locks, and
+//! `freshness` keeps it from acting on a read that was out of date when its client asked.
 //! READ COMMITTED takes a snapshot for each statement, and SERIALIZABLE checks its read set at its commit.
 //!
 //! Invariants:
@@ -34,6 +35,7 @@ mod epochs;
 mod error;
 mod fence;
 mod found;
+mod freshness;
 mod gathering;
 mod holds;
 mod in_doubt;
@@ -77,8 +79,9 @@ pub use draws::{Counter, Dating, Drawn, Share, Wants};
 pub use early::{EarlyRow, Unproven};
 pub use epochs::PlanInUse;
 pub use error::{Interruption, TxnError};
-pub use fence::LockingReads;
+pub use fence::{FenceKind, LockingReads};
 pub use found::Found;
+pub use freshness::Arrival;
 pub use local_locks::{Attend, Attendance, Inquiry, LocalLocks, Users, serve_lock_directory};
 pub use oracle::{CatalogEpoch, Stamp};
 pub use predecessor::Predecessor;

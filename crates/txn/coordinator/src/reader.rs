@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use types::ColumnSet;
 
 use crate::coordinator::Shared;
+use crate::fence::FencedRead;
 use crate::in_doubt::{Verdicts, rereading};
 use crate::pieces::piece_length;
 use crate::read_set::ReadSet;
@@ -36,6 +37,32 @@ pub struct Reader {
     pub(crate) meter: Meter,
     pub(crate) progress: ShardProgress,
     pub(crate) written_tables: SmallVec<[TableId; 4]>,
+}
+
+/// The row at each of some keys, if there is one.
+type Rows = Vec<Option<Bytes>>;
+
+/// A read by key, of which only these columns will be used.
+struct KeyRead<'a> {
+    reader: &'a Reader,
+    keys: &'a [Key],
+    columns: ColumnSet,
+}
+
+impl FencedRead<Rows> for KeyRead<'_> {
+    fn at(&mut self, timestamp: Timestamp) -> impl Future<Output = Result<Rows, TxnError>> {
+        let (reader, keys) = (self.reader, self.keys);
+        rereading(move || reader.get_some(keys, timestamp))
+    }
+
+    fn note_extent(&self, _: Option<&Rows>, read_set: &mut ReadSet) {
+        self.keys.iter().for_each(|it| read_set.add_key(it));
+    }
+
+    fn are_alike(&self, one: &Rows, other: &Rows) -> bool {
+        let mut pairs = one.iter().zip(other);
+        pairs.all(|(one, other)| self.columns.are_alike(one.as_deref(), other.as_deref()))
+    }
 }
 
 impl Reader {
@@ -82,30 +109,34 @@ impl Reader {
         self.snapshot.check_readable()?;
         let (_under_way, mut rows) = (self.snapshot.begin_read(), Vec::with_capacity(keys.len()));
         for keys in keys.chunks(MAX_READ_KEYS) {
-            let read = async |at| rereading(|| self.get_some(keys, at)).await;
-            let extent = |_: Option<&_>, read_set: &mut ReadSet| {
-                keys.iter().for_each(|it| read_set.add_key(it))
+            let read = &mut KeyRead {
+                reader: self,
+                keys,
+                columns,
             };
-            let found = match self.snapshot.fence.is_some() && self.snapshot.holds_all(keys) {
-                true => {
-                    let found = read(self.snapshot()).await;
-                    let extent = |read_set: &mut ReadSet| extent(None, read_set);
-                    (self
-                        .snapshot
-                        .check_cursors_read(&self.shared, columns, extent))
-                    .await?;
-                    found
-                }
-                false => {
-                    (self
-                        .snapshot
-                        .read_fenced(&self.shared, columns, read, extent))
-                    .await
-                }
+            let found = match self.snapshot.fence {
+                None => self.snapshot.read_fenced(&self.shared, columns, read).await,
+                Some(_) => Box::pin(self.get_behind_fence(read)).await,
             };
             self.snapshot.check_generation(&self.shared)?;
             rows.extend(found?);
         }
+        Ok(rows)
+    }
+
+    /// Rows that the transaction holds need no check, and a few others may need no second round trip.
+    async fn get_behind_fence(&self, read: &mut KeyRead<'_>) -> Result<Rows, TxnError> {
+        let (snapshot, keys, columns) = (&self.snapshot, read.keys, read.columns);
+        let extent = |read_set: &mut ReadSet| keys.iter().for_each(|it| read_set.add_key(it));
+        let rows = if snapshot.holds_all(keys) {
+            read.at(self.snapshot()).await?
+        } else if let Some(rows) = self.get_if_newest(keys).await? {
+            snapshot.note_columns(columns, extent);
+            rows
+        } else {
+            return snapshot.read_fenced(&self.shared, columns, read).await;
+        };
+        (snapshot.check_cursors_read(&self.shared, columns, extent)).await?;
         Ok(rows)
     }
 

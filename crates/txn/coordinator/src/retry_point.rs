@@ -61,6 +61,7 @@ impl Transaction {
         } = point;
         let is_as_it_was = self.has_retry_point()
             && self.check_settled().is_ok()
+            && self.check_fresh().is_ok()
             && self.savepoints() == *savepoints;
         self.retry_point = Weak::new();
         let Some(tracker) = self.snapshot.read_tracker.as_ref().filter(|_| is_as_it_was) else {

@@ -114,6 +114,9 @@ impl Transaction {
     /// transaction is lost.
     pub async fn roll_back_to(&mut self, depth: usize) -> Result<(), TxnError> {
         self.end_all_peeks();
+        if base::planted!("forget-staleness-at-a-savepoint") {
+            self.snapshot.forget_staleness();
+        }
         self.undo_since(depth).await
     }
 

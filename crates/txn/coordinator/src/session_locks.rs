@@ -113,6 +113,9 @@ impl SessionLocks {
         mode: Mode,
         if_held: IfHeld,
     ) -> Result<bool, TxnError> {
+        if !base::planted!("take-a-session-lock-while-stale") {
+            within.check_fresh()?;
+        }
         within.note_sight();
         let name = (key.clone(), mode);
         if let Some(standing) = self.0.held.borrow_mut().get_mut(&name) {

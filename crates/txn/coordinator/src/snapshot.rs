@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | READ COMMITTED | is [refreshed](Transaction::refresh) for each statement | |
 //! | REPEATABLE READ | is its start, or later if all that it has read is the same then | |
-//! | none named | likewise, and its reads are [no older than its locks](crate::fence) | |
+//! | none named | likewise, and its reads are [no older than its locks](crate::fence) | checks that no read was [stale](crate::freshness) |
 //! | SERIALIZABLE | as at REPEATABLE READ | checks that none of what it read has changed |
 
 use std::mem;
@@ -185,7 +185,7 @@ impl Transaction {
         self.refresh().await?;
         (self.write_basis, self.is_raised) = (crate::WriteBasis::Snapshot, true);
         self.isolate(Isolation::RepeatableRead);
-        self.fence_reads();
+        self.fence_reads(None);
         Ok(())
     }
 

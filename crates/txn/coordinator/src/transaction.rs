@@ -298,6 +298,7 @@ impl Transaction {
         if !self.snapshot.is_proven() && changes.len() > MAX_EARLY_CHANGES {
             return Err(TxnError::Interrupted(Interruption::NeedsSnapshot));
         }
+        self.check_fresh()?;
         self.savepoints.activity = Activity::Writing;
         if (changes.iter()).any(|(_, change)| !matches!(change, Change::Lock(_))) {
             self.retry_point = Weak::new();

@@ -3,7 +3,7 @@
 //! A teller locks a wallet, sums its postings, and withdraws what they cover. Each posting says how
 //! many its teller saw, so no two of a wallet may say the same. A teller that also counted before it
 //! locked must count the same again, since it still has one snapshot. Others get or create a name, and
-//! must find the row that they collided with.
+//! must find the row that they collided with. The rest take the turns of [`Tallies`].
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -11,16 +11,21 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 
+use super::fresh_reads::{self, Tallies};
 use super::{Bill, Halt, Sideshow, Stage, demand};
 use crate::client::{Failure, Reply};
 
 pub const DEFAULT_LEVEL: Bill = Bill {
     name: "default-level",
     catches: &[
+        "answer-a-stale-read-at-its-fence",
+        "commit-while-stale",
+        "forget-staleness-at-a-savepoint",
         "lock-and-read-in-one-statement-unfenced",
         "move-to-a-fence-unchecked",
         "pass-over-a-row-behind-a-fence",
         "raise-no-fence",
+        "raise-no-fence-on-arrival",
         "read-past-a-fence-unchecked",
     ],
     make: |random| {
@@ -29,6 +34,7 @@ pub const DEFAULT_LEVEL: Bill = Bill {
             wallets: random.pick(&[1, 3]),
             counter: Cell::default(),
             pages: RefCell::default(),
+            tallies: Tallies::default(),
         })
     },
 };
@@ -62,6 +68,7 @@ struct Tellers {
     counter: Cell<i64>,
     /// The pages of the daybook that acknowledged commits have written.
     pages: RefCell<BTreeSet<i64>>,
+    tallies: Tallies,
 }
 
 impl Tellers {
@@ -172,6 +179,7 @@ async fn execute(stage: &mut Stage<'_>, sql: &str) -> Result<Reply, Failure> {
 impl Sideshow for Tellers {
     async fn open(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
         execute(stage, SCHEMA).await?;
+        execute(stage, fresh_reads::SCHEMA).await?;
         if stage.random.chance(0.5) {
             execute(stage, "CREATE INDEX ON postings (purse)").await?;
         }
@@ -183,6 +191,9 @@ impl Sideshow for Tellers {
     }
 
     async fn act(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
+        if stage.random.chance(0.4) {
+            return self.tallies.act(stage, self.next_number()).await;
+        }
         // The second takes the snapshot, and its answer rules out an unseen retry.
         execute(stage, stage.random.pick(&["BEGIN", "BEGIN; SELECT 1"])).await?;
         let page = match stage.random.chance(0.75) {

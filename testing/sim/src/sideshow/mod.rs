@@ -8,6 +8,7 @@ mod costly;
 mod default_level;
 mod definitions;
 mod feed;
+mod fresh_reads;
 mod hot_rows;
 mod isolation;
 mod locked_audits;

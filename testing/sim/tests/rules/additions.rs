@@ -47,7 +47,7 @@ fn additions_are_folded_in_timestamp_order_whatever_the_order_of_their_news() {
             let mut readers = Vec::new();
             for (place, balance) in [(1, 120), (2, 420), (0, 421)] {
                 at[place] = additions[place].commit().await;
-                readers.push((bank.reader().await, balance));
+                readers.push((bank.repeatable_reader().await, balance));
             }
             for place in news {
                 additions[place].finish(Committed(at[place])).await;

@@ -22,7 +22,7 @@ fn a_commit_is_above_a_read_that_passed_its_locked_rows_whoever_leads_by_then() 
             teller.add(Bob, 10).await.unwrap();
             divert_from_teller(bank, Passage::Sent(Method::Prepare), Fate::Hold);
             let committing = bank.stalled(SECOND / 50, teller.run("COMMIT")).await;
-            let mut reader = bank.reader().await;
+            let mut reader = bank.repeatable_reader().await;
             assert_eq!(reader.balances().await, [100, 100]);
             if hands_over {
                 bank.hand_over(bank.group(Bob)).await;
@@ -43,7 +43,7 @@ fn a_whole_transaction_commits_above_a_read_that_came_just_before_it() {
         let read = async {
             let network = &bank.cluster.network;
             bank.sim.wait_until(|| network.frames_held() > 0).await;
-            let mut reader = bank.reader().await;
+            let mut reader = bank.repeatable_reader().await;
             assert_eq!(reader.balances().await, [100, 100]);
             bank.cluster.heal();
             reader
@@ -123,7 +123,7 @@ fn a_reader_does_not_wait_for_a_shard_that_it_does_not_read() {
             divert_from_teller(bank, Passage::Sent(Method::LogDecisions), Fate::Hold);
             let transfer = teller.transfer(&[(Alice, -10), (Bob, 10)]);
             let _either_way = bank.sim.host().timeout(SECOND / 10, transfer).await;
-            let mut reader = bank.reader().await;
+            let mut reader = bank.repeatable_reader().await;
             bank.cluster.coordinators[0].crash();
             bank.leader(lost).crash();
 

@@ -82,7 +82,7 @@ fn a_waiter_that_has_lost_its_race_fails_at_once_and_frees_its_other_rows() {
 #[test]
 fn a_waiter_whose_filter_spares_it_a_conflict_is_not_failed() {
     tell(async |bank| {
-        let mut waiter = bank.reader().await;
+        let mut waiter = bank.repeatable_reader().await;
         bank.teller().await.add(Carol, 1).await.unwrap();
         let holder = bank.begin().await;
         holder.add(Carol, 1).await.unwrap();

@@ -159,7 +159,7 @@ fn to_overwrite_a_sum_that_others_have_added_to_is_still_a_lost_update() {
 #[test]
 fn an_addition_to_a_row_that_was_read_conflicts_as_ever() {
     tell_catching(&["reserve-what-was-read"], async |bank| {
-        let (mut teller, mut reader) = (declare(bank).await, bank.reader().await);
+        let (mut teller, mut reader) = (declare(bank).await, bank.repeatable_reader().await);
         assert_eq!(reader.balances().await, [100, 100]);
         teller.add(Bob, -10).await.unwrap();
         assert_eq!(state(reader.run(&add(-10)).await), "40001");

@@ -46,21 +46,24 @@ async fn cost(bank: &Bank<'_>, reader: &mut Teller) -> RangeInclusive<u64> {
 #[test]
 fn a_fresh_snapshot_costs_the_same_after_a_thousand_versions_as_after_one() {
     tell(async |bank| {
-        let after_one = cost(bank, &mut bank.reader().await).await;
+        let after_one = cost(bank, &mut bank.repeatable_reader().await).await;
         transfer_to_and_fro(bank, MANY_TRANSFERS).await;
-        assert_eq!(cost(bank, &mut bank.reader().await).await, after_one);
+        assert_eq!(
+            cost(bank, &mut bank.repeatable_reader().await).await,
+            after_one
+        );
     });
 }
 
 #[test]
 fn an_old_snapshot_costs_the_same_however_many_versions_lie_on_either_side() {
     tell(async |bank| {
-        let mut oldest = bank.reader().await;
+        let mut oldest = bank.repeatable_reader().await;
         transfer_to_and_fro(bank, 1).await;
         let after_one = cost(bank, &mut oldest).await;
 
         transfer_to_and_fro(bank, MANY_TRANSFERS).await;
-        let mut midway = bank.reader().await;
+        let mut midway = bank.repeatable_reader().await;
         transfer_to_and_fro(bank, MANY_TRANSFERS).await;
         assert_eq!(cost(bank, &mut oldest).await, after_one);
         assert_eq!(cost(bank, &mut midway).await, after_one);
@@ -74,7 +77,7 @@ fn a_prepared_row_costs_the_same_after_a_thousand_decisions_as_after_one() {
         for transfers in [1, MANY_TRANSFERS] {
             transfer_to_and_fro(bank, transfers).await;
             let transfer = bank.prepared_transfer().await;
-            costs.push(cost(bank, &mut bank.reader().await).await);
+            costs.push(cost(bank, &mut bank.repeatable_reader().await).await);
             transfer.finish(protocol::Outcome::Aborted).await;
         }
         assert_eq!(costs[0], costs[1]);

@@ -114,7 +114,7 @@ fn a_quiet_cluster_lets_go_of_all_its_history_and_then_logs_nothing() {
 fn a_snapshot_in_use_keeps_its_versions_far_beyond_the_retention() {
     tell(&["drop-a-version-by-its-own-age"], async |bank| {
         bank.pass_ages().await;
-        let mut auditor = bank.reader().await;
+        let mut auditor = bank.repeatable_reader().await;
         bank.pay_bob().await;
         bank.pass_ages().await;
         for oracle in &*bank.cluster.oracles {
@@ -135,7 +135,7 @@ fn a_snapshot_in_use_keeps_its_versions_far_beyond_the_retention() {
 fn a_frozen_coordinator_holds_nothing_and_wakes_to_find_its_snapshots_too_old() {
     for statement in [READ, SCAN, WRITE] {
         tell(&["read-below-the-horizon"], async |bank| {
-            let mut sleeper = bank.reader().await;
+            let mut sleeper = bank.repeatable_reader().await;
             sleeper.balances().await;
             bank.sim.sleep(RETENTION).await;
             bank.cluster.coordinators[1].pause();
@@ -169,7 +169,7 @@ fn a_forgotten_transaction_loses_its_snapshot_and_its_locks_and_a_younger_one_do
         let mut forgotten = bank.reader().await;
         forgotten.run(WRITE).await.unwrap();
         bank.sim.sleep(LONGEST_SNAPSHOT / 2).await;
-        let mut younger = bank.reader().await;
+        let mut younger = bank.repeatable_reader().await;
         bank.sim.sleep(LONGEST_SNAPSHOT / 2).await;
         bank.pass_ages().await;
 
@@ -234,7 +234,7 @@ fn a_prepare_that_arrives_below_the_cutoff_is_refused() {
 fn an_old_snapshot_keeps_no_decisions_and_no_forgotten_ticket_prepares() {
     let bugs = ["keep-decisions-for-old-snapshots", "prepare-an-old-ticket"];
     tell(&bugs, async |bank| {
-        let mut dump = bank.reader().await;
+        let mut dump = bank.repeatable_reader().await;
         let slow = bank.begin().await;
         slow.add(Carol, 10).await.unwrap();
         bank.pay_bob().await;
@@ -328,7 +328,7 @@ fn a_reader_whose_question_comes_after_the_oracle_has_forgotten_reads_again() {
                 let transfer = bank.prepared_transfer().await;
                 let committed = Outcome::Committed(transfer.commit().await);
                 bank.pass_ages().await;
-                let (cluster, mut reader) = (&bank.cluster, bank.reader().await);
+                let (cluster, mut reader) = (&bank.cluster, bank.repeatable_reader().await);
                 let question = Passage::Sent(Method::AskDecisions);
                 divert(cluster, &cluster.coordinators[1], question, Fate::Hold);
                 let forget = async {
@@ -374,7 +374,7 @@ fn a_dropped_tables_rows_go_once_no_snapshot_has_the_table() {
         let undone = "BEGIN; DROP TABLE accounts; ROLLBACK";
         owner.run(undone).await.unwrap();
         bank.pass_ages().await;
-        let mut auditor = bank.reader().await;
+        let mut auditor = bank.repeatable_reader().await;
         owner.run("DROP TABLE accounts").await.unwrap();
         bank.pass_ages().await;
         assert_eq!(auditor.balances().await, [100, 100]);
@@ -557,7 +557,7 @@ fn a_leap_in_timestamps_ages_no_snapshot() {
 #[test]
 fn a_dropped_tables_rows_are_searched_for_off_the_thread() {
     tell(&["purge-on-the-serving-thread"], async |bank| {
-        let mut auditor = bank.reader().await;
+        let mut auditor = bank.repeatable_reader().await;
         bank.teller()
             .await
             .run("DROP TABLE accounts")
@@ -592,7 +592,7 @@ fn a_snapshot_that_is_sent_again_after_a_compaction_brings_the_bounds() {
         let (mut nodes, network) = (bank.cluster.data_nodes.iter(), &bank.cluster.network);
         let successor = nodes.find(|it| it.name() == bank.shard(Alice).group.replicas[1]);
         let successor = successor.unwrap();
-        let mut sleeper = bank.reader().await;
+        let mut sleeper = bank.repeatable_reader().await;
         sleeper.balances().await;
         bank.cluster.coordinators[1].pause();
         network.isolate(successor, [&*leader]);

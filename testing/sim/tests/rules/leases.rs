@@ -40,7 +40,7 @@ fn a_successor_acknowledges_no_prepare_while_the_old_leader_may_answer() {
 fn a_successor_finishes_an_old_commit_at_its_own_timestamp() {
     tell(async |bank| {
         let at = bank.prepared_transfer().await.commit().await;
-        let mut reader = bank.reader().await;
+        let mut reader = bank.repeatable_reader().await;
         bank.kill_leader(Bob).await.start();
         bank.settled().await;
         assert_eq!(bank.history(Bob).last(), Some(&(at, 110)));

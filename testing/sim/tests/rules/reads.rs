@@ -35,7 +35,7 @@ fn a_reader_passes_a_prepared_row_unasked_only_if_its_ticket_is_later() {
 fn a_reader_sees_a_commit_whose_rows_are_still_prepared() {
     tell_catching(&["skip-prepared-row"], async |bank| {
         let transfer = bank.prepared_transfer().await;
-        let mut before = bank.reader().await;
+        let mut before = bank.repeatable_reader().await;
         transfer.commit().await;
         assert_eq!(bank.balances().await, [90, 110]);
         assert_eq!(before.balances().await, [100, 100]);
@@ -56,7 +56,7 @@ fn a_reader_passes_a_transfer_whose_coordinator_has_died_without_waiting() {
 fn a_writer_that_a_reader_has_passed_commits_above_that_snapshot() {
     tell(async |bank| {
         let transfer = bank.prepared_transfer().await;
-        let mut reader = bank.reader().await;
+        let mut reader = bank.repeatable_reader().await;
         assert_eq!(reader.balances().await, [100, 100]);
         transfer.commit().await;
         assert_eq!(reader.balances().await, [100, 100]);
@@ -128,7 +128,7 @@ fn a_scan_of_many_pages_misses_no_row_that_is_locked_or_prepared() {
         undecided.prepare(Bob).await.unwrap();
 
         let audit = "SELECT count(*), sum(balance) FROM accounts";
-        let mut auditor = bank.reader().await;
+        let mut auditor = bank.repeatable_reader().await;
         assert_eq!(auditor.run(audit).await.unwrap().integers(), [[3, 307]]);
         assert_eq!(inserter.run(audit).await.unwrap().integers(), [[23, 320]]);
     });
@@ -143,9 +143,9 @@ fn a_scan_asks_once_about_a_writer_whose_rows_fill_many_pages() {
         let write = writer.write(&[(Bob, 1), (Carol, 2)]);
         writer.send(Bob, write).await.unwrap();
         writer.prepare(Bob).await.unwrap();
-        let before = bank.reader().await;
+        let before = bank.repeatable_reader().await;
         writer.commit().await;
-        for (mut reader, total) in [(before, 300), (bank.reader().await, 303)] {
+        for (mut reader, total) in [(before, 300), (bank.repeatable_reader().await, 303)] {
             let (cluster, questions) = (&bank.cluster, Rc::new(Cell::new(0)));
             let count = questions.clone();
             tap(cluster, &cluster.coordinators[1], move |passages| {

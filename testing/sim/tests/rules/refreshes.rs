@@ -102,7 +102,8 @@ fn a_row_that_the_same_statement_passed_over_counts_as_read() {
     tell_catching(&["leave-a-passed-row-unnoted"], async |bank| {
         let drain = "UPDATE accounts SET balance = 0 WHERE id = alice";
         bank.teller().await.run(drain).await.unwrap();
-        let mut teller = overtaken(bank, "SELECT 1", &[Alice, Bob]).await;
+        let named = "COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1";
+        let mut teller = overtaken(bank, named, &[Alice, Bob]).await;
         let fee =
             "UPDATE accounts SET balance = balance - 1 WHERE id IN (alice, bob) AND balance > 0";
         assert_eq!(state(teller.run(fee).await), "40001");

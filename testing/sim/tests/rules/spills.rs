@@ -39,7 +39,7 @@ fn spilled_rows_are_seen_by_their_writer_and_by_others_only_from_its_commit() {
         let mut writer = spilled_transfer(bank).await;
         writer.add(Bob, 5).await.unwrap();
         assert_eq!(writer.balances().await, [90, 115]);
-        let mut meanwhile = bank.reader().await;
+        let mut meanwhile = bank.repeatable_reader().await;
         assert_eq!(meanwhile.balances().await, [100, 100]);
 
         writer.run("COMMIT").await.unwrap();
@@ -61,7 +61,7 @@ fn a_writer_whose_snapshot_moves_keeps_its_spilled_rows_and_commits_them_whole()
         bank.teller().await.add(Bob, 1).await.unwrap();
         writer.add(Bob, 10).await.unwrap();
         assert_eq!(writer.balances().await, [90, 111]);
-        let mut meanwhile = bank.reader().await;
+        let mut meanwhile = bank.repeatable_reader().await;
         writer.run("COMMIT").await.unwrap();
         bank.settled().await;
         assert_eq!(meanwhile.balances().await, [100, 101]);
@@ -73,7 +73,7 @@ fn a_writer_whose_snapshot_moves_keeps_its_spilled_rows_and_commits_them_whole()
 fn a_reader_sees_a_commit_whose_spilled_rows_are_still_prepared() {
     tell_large(&["skip-a-prepared-spill"], async |bank| {
         let transfer = bank.prepared_transfer().await;
-        let mut before = bank.reader().await;
+        let mut before = bank.repeatable_reader().await;
         transfer.commit().await;
         assert_eq!(bank.balances().await, [90, 110]);
         assert_eq!(before.balances().await, [100, 100]);
@@ -435,7 +435,7 @@ fn what_a_spill_replaced_is_kept_until_the_horizon_passes_its_commit() {
         let mut readers = Vec::new();
         for _ in 0..5 {
             bank.sim.sleep(SECOND).await;
-            readers.push(bank.reader().await);
+            readers.push(bank.repeatable_reader().await);
         }
         writer.run("COMMIT").await.unwrap();
         // As each leaves, the horizon moves up to the next.
@@ -497,16 +497,16 @@ fn a_write_that_previews_a_spill_as_it_is_undone_and_sifted_misses_no_row() {
 #[test]
 fn a_spill_over_versions_newer_than_its_start_hides_none_of_them_from_its_readers() {
     tell_large(&["trust-stamp-order"], async |bank| {
-        let mut readers = vec![(bank.reader().await, 100)];
+        let mut readers = vec![(bank.repeatable_reader().await, 100)];
         let (mut first, mut second) =
             (bank.holder("SELECT 1").await, bank.holder("SELECT 1").await);
         for balance in [100, 101, 102] {
-            readers.push((bank.reader().await, balance));
+            readers.push((bank.repeatable_reader().await, balance));
             bank.teller().await.add(Bob, 1).await.unwrap();
         }
         for (writer, balance) in [(&mut second, 103), (&mut first, 113)] {
             writer.add(Bob, 10).await.unwrap();
-            readers.push((bank.reader().await, balance));
+            readers.push((bank.repeatable_reader().await, balance));
             writer.run("COMMIT").await.unwrap();
         }
         bank.settled().await;

@@ -22,7 +22,7 @@ fn the_next_writer_and_readers_have_the_new_version_before_the_store_does() {
         "release-without-the-new-version",
     ];
     tell_catching(&bugs, async |bank| {
-        let mut earlier = bank.reader().await;
+        let mut earlier = bank.repeatable_reader().await;
         leave_unstored(bank).await;
         let next = bank.begin().await;
         bank.promptly(next.add(Bob, 1)).await.unwrap();

@@ -96,9 +96,9 @@ fn so_has_one_after_a_lock_that_was_free_or_was_refused() {
 }
 
 #[test]
-fn without_a_lock_the_snapshot_stays() {
+fn a_snapshot_that_has_been_read_stays_without_a_lock() {
     tell_unnamed(async |pair| {
-        pair.second(BEGIN).await;
+        assert_eq!(pair.second(&format!("BEGIN; {SUM}")).await, "100");
         pair.first(WITHDRAW).await;
         assert_eq!(pair.second(SUM).await, "100");
     });
@@ -567,8 +567,8 @@ fn no_statement_is_run_again_past_a_change_to_what_an_earlier_one_has_read() {
         pair.second("RESET default_transaction_isolation").await;
         pair.second("BEGIN; SELECT balance FROM accounts WHERE id = 2")
             .await;
-        pair.first(PAY).await;
-        assert_eq!(pair.second(MERGE).await, "40001");
+        pair.first(&format!("BEGIN; {PAY}")).await;
+        assert_eq!(pair.waiting(MERGE, "COMMIT").await, "40001");
     });
 }
 

@@ -30,6 +30,7 @@ mod routines;
 mod sequences;
 mod slots;
 mod sorted_batches;
+mod stale_reads;
 mod statistics;
 mod table_locks;
 mod torn_reads;

@@ -393,7 +393,7 @@ fn opening_of(query: &Node, run: &mut Run) -> Option<Rc<Opening>> {
         && !plan.reentry.lends_snapshot
         && plan.read.iter().all(is_locked)
     {
-        return None;
+        return run.reader.as_mut()?.open_cursor(Awaited::FreeRows);
     }
     let awaited = if plan.takes_rows || !plan.locked.is_empty() {
         // An old snapshot would fail its locks.

@@ -12,7 +12,7 @@ use std::cell::{Cell, RefCell};
 
 use base::Key;
 use catalog::Catalog;
-use coordinator::{LockingReads, Mode, Reader, Transaction};
+use coordinator::{FenceKind, Interruption, LockingReads, Mode, Reader, Transaction, TxnError};
 use planner::{PlanContext, Purpose};
 
 use super::Context;
@@ -70,7 +70,8 @@ impl Context<'_> {
         if tells_of_reads(&outcome)
             && !self.run.is_speculative()
             && (!self.run.plan_context.partitioned.is_empty() || self.lends_locking_reads())
-            && let Err(failure) = Box::pin(self.check_partitions()).await
+            && let Err(failure) =
+                Box::pin(self.at_each_fence(async |kind| self.check_partitions(kind).await)).await
         {
             outcome = Err(failure);
         }
@@ -81,6 +82,32 @@ impl Context<'_> {
         }
     }
 
+    /// Makes a check of definitions. Failing it at the arrival fence only leaves the transaction stale.
+    async fn at_each_fence(
+        &self,
+        check: impl AsyncFn(FenceKind) -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        check(FenceKind::Lock).await?;
+        if let Err(failure) = check(FenceKind::Arrival).await {
+            self.run
+                .reader()?
+                .mark_stale(match failure.is_of_an_outage() {
+                    true => TxnError::Interrupted(Interruption::ShardUnavailable),
+                    false => TxnError::ActsOnStaleRead,
+                });
+        }
+        Ok(())
+    }
+
+    /// The statement's reader, with its fence of this kind for a read of this purpose.
+    fn reader_at(&self, kind: FenceKind, purpose: Purpose) -> Result<Cow<'_, Reader>, Failure> {
+        let reader = self.run.reader()?;
+        Ok(match kind {
+            FenceKind::Lock => self.fenced(reader, purpose),
+            FenceKind::Arrival => Cow::Borrowed(reader),
+        })
+    }
+
     /// Whether what its routines have read must hold after its last lock too.
     fn lends_locking_reads(&self) -> bool {
         self.run.locking.is_some() && self.run.plan_context.reentry.lends_snapshot
@@ -88,7 +115,7 @@ impl Context<'_> {
 
     /// Which partitions a table has is part of what is read of it. The plan has that from the snapshot,
     /// and a check of the rows that were read cannot tell that there are now others to read.
-    async fn check_partitions(&self) -> Result<(), Failure> {
+    async fn check_partitions(&self, kind: FenceKind) -> Result<(), Failure> {
         let (then, mut read) = (&self.run.catalog, self.run.plan_context.partitioned.clone());
         if self.lends_locking_reads() {
             let draft = self.session_state.draft.borrow();
@@ -99,8 +126,8 @@ impl Context<'_> {
             );
         }
         for (table, purpose) in read {
-            let reader = self.fenced(self.run.reader()?, purpose);
-            let Some(later) = reader.in_epoch_of_fence().await? else {
+            let reader = self.reader_at(kind, purpose)?;
+            let Some(later) = reader.in_epoch_of_fence(kind).await? else {
                 continue;
             };
             let database = self.session_state.database_oid;
@@ -127,14 +154,15 @@ impl Context<'_> {
             && !self.run.is_speculative()
             && tells_of_reads(&outcome)
         {
-            Box::pin(self.check_definitions(minds_labels)).await?;
+            let check = async |kind| self.check_definitions(kind, minds_labels).await;
+            Box::pin(self.at_each_fence(check)).await?;
         }
         outcome
     }
 
-    async fn check_definitions(&self, minds_labels: bool) -> Result<(), Failure> {
-        let reader = self.fenced(self.run.reader()?, Purpose::Read);
-        let Some(later) = reader.in_later_epoch_of_fence().await? else {
+    async fn check_definitions(&self, kind: FenceKind, minds_labels: bool) -> Result<(), Failure> {
+        let reader = self.reader_at(kind, Purpose::Read)?;
+        let Some(later) = reader.in_later_epoch_of_fence(kind).await? else {
             return Ok(());
         };
         let (catalogs, database) = (&self.executor.catalogs, self.session_state.database_oid);

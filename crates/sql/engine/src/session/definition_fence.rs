@@ -6,7 +6,7 @@
 //! moves there, or what the statement goes by is the same in both, or it is a conflict.
 
 use catalog_store::{Admission, Catalogs, check_meaning};
-use coordinator::Transaction;
+use coordinator::{FenceKind, Transaction};
 use planner::Plan;
 
 use crate::{Failure, SessionState};
@@ -32,7 +32,7 @@ impl SessionState {
         catalogs: &Catalogs,
         txn: &mut Transaction,
     ) -> Result<Admission, Failure> {
-        let Some(later) = txn.reader().in_epoch_of_fence().await? else {
+        let Some(later) = txn.reader().in_epoch_of_fence(FenceKind::Lock).await? else {
             return Ok(Admission::Granted);
         };
         let (database, epoch) = (self.database_oid, txn.catalog_epoch());

@@ -127,6 +127,8 @@ impl SessionState {
             has_read_clock: Default::default(),
             deferred: Default::default(),
             is_in_block: false,
+            began_read_only: false,
+            arrival: Default::default(),
             watches: Default::default(),
             declared: Vec::new(),
             stores_in_use: Vec::new(),

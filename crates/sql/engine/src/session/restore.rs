@@ -243,6 +243,8 @@ impl SessionState {
             statement_time: _,
             clearance: _,
             is_in_block: _,
+            began_read_only: _,
+            arrival: _,
             stores_in_use: _,
             has_read_clock: _,
             shield: _,

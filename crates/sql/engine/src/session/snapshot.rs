@@ -5,17 +5,41 @@
 
 use base::Timestamp;
 use catalog_store::Catalogs;
-use coordinator::{Isolation, Transaction};
+use coordinator::{Arrival, Isolation, Transaction};
 use jiff::SignedDuration;
-use parser::ast::IsolationLevel;
+use parser::ast::{Access, IsolationLevel};
 use types::{SqlError, SqlState};
 
 use super::{Block, Session};
 use crate::effects::Effect;
 use crate::execute::Snapshot;
-use crate::{Failure, SessionState};
+use crate::{Cause, Failure, SessionState};
 
 impl Session {
+    /// Tells it, before each message, how often its connection has received input by now.
+    pub fn note_arrival(&mut self, receipts: u64) {
+        self.session_state.arrival = Arrival(receipts);
+    }
+
+    /// Adds to a serialization failure at the default level how to have PostgreSQL's default instead.
+    pub fn suggest_read_committed(&self, failure: &mut Failure) {
+        let (error, session_state) = (&mut failure.error, &self.session_state);
+        // A routine's own error is left as it was raised.
+        if error.state != SqlState::SERIALIZATION_FAILURE
+            || failure.cause == Cause::Refused
+            || session_state.variables.named_isolation().is_some()
+        {
+            return;
+        }
+        let hint = error.hint.take();
+        error.hint = Some(format!(
+            "{} If the application expects PostgreSQL's default level, READ COMMITTED, run: \
+             ALTER DATABASE {} SET default_transaction_isolation = 'read committed'",
+            hint.as_deref().unwrap_or("Run the transaction again."),
+            types::identifier::quote(&session_state.database),
+        ));
+    }
+
     /// Readies the block's transaction for a statement, and says where that is to get its snapshot. The
     /// transaction begins now, if this is its first.
     pub(super) async fn ready_transaction(&mut self) -> Result<Snapshot, Failure> {
@@ -60,8 +84,11 @@ impl Session {
     pub(super) fn adopt(&mut self, mut transaction: Transaction) -> &mut Transaction {
         transaction.isolate(self.isolation());
         if self.session_state.variables.named_isolation().is_none() {
-            transaction.fence_reads();
+            transaction.fence_reads(Some(self.session_state.arrival));
         }
+        self.session_state.began_read_only = self.session_state.variables.access()
+            == Access::ReadOnly
+            && self.state.savepoints.len() == 0;
         transaction.join(&self.session_state.locks);
         (0..self.state.savepoints.len()).for_each(|_| transaction.set_savepoint());
         self.transaction.insert(transaction)
@@ -146,7 +173,7 @@ async fn refresh(txn: &mut Transaction) -> Result<(), Failure> {
 
 impl SessionState {
     /// Readies `txn` for a statement that is not its first. At the default level, that keeps the
-    /// statement's reads from being older than the locks so far.
+    /// statement's reads from being older than the locks so far, or than the statement's arrival.
     ///
     /// A read can move the snapshot only within its epoch, since its plan is made by then. So if
     /// definitions have changed, as they do when this very transaction locks a table, it is tried now.
@@ -157,7 +184,11 @@ impl SessionState {
     ) -> Result<(), Failure> {
         txn.check_settled()?;
         refresh(txn).await?;
-        if !txn.begin_statement() || executor.coordinator.likely_catalog() <= txn.catalog_epoch() {
+        // A transaction that can never write cannot act on what it reads.
+        let may_write = !self.began_read_only || self.variables.access() != Access::ReadOnly;
+        if !txn.begin_statement(may_write.then_some(self.arrival))
+            || executor.coordinator.likely_catalog() <= txn.catalog_epoch()
+        {
             return Ok(());
         }
         // A cursor could not give its rows from there. A statement that needs the move tries it itself.

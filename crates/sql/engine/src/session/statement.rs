@@ -221,6 +221,7 @@ impl Session {
             return Err(SqlError::internal("only COPY FROM loads rows").into());
         };
         let transaction = self.transaction.as_mut().expect("it has a snapshot");
+        transaction.expect_more_input();
         let run = Run::new(&plan, &parameters, transaction);
         let executor = self.engine.executor();
         let loader = Loader::new(load.clone(), executor, &self.session_state, run);

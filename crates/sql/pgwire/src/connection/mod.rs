@@ -226,8 +226,9 @@ impl<'a> Connection<'a> {
                 }
                 Ok(()) => {}
                 Err(Error::Statement(failure)) => {
-                    let failure = Box::pin(self.confirmed(failure)).await?;
+                    let mut failure = Box::pin(self.confirmed(failure)).await?;
                     if !self.retry(&mut attempt, failure.cause).await {
+                        self.session.suggest_read_committed(&mut failure);
                         self.fail(failure.error);
                     }
                 }
@@ -256,6 +257,7 @@ impl<'a> Connection<'a> {
     }
 
     async fn step(&mut self) -> Result<(), Error> {
+        self.session.note_arrival(self.input.receipts());
         self.output.replies.encoding = self.session.encoding();
         if let Some(query) = self.progress.query.take() {
             return self.continue_query(query).await;

@@ -5,7 +5,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use base::{Host, KeySpan, LocalFuture, SharedCell, Slot, SlotRange};
+use base::{Host, KeySpan, LocalFuture, SharedCell, Slot, SlotRange, Timestamp, codec};
 use futures_lite::future::or;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
@@ -17,6 +17,7 @@ use super::compact::Compacted;
 use super::sender::Sender;
 use super::size_bytes;
 use crate::coordinator::Shared;
+use crate::fence::FencedRead;
 use crate::in_doubt::{Verdicts, rereading};
 use crate::read_set::ReadSet;
 use crate::snapshot::Snapshot;
@@ -249,6 +250,55 @@ async fn within_room<Read: Future<Output = Result<Fetched, TxnError>>>(
     }
 }
 
+/// The read of a scan's next page from one shard.
+struct PageRead<'a> {
+    shared: &'a Shared,
+    sender: &'a Sender,
+    request: &'a mut Request,
+    /// The slots of that shard which the scan wants.
+    slots: SlotRange,
+    /// Those of the scan's pieces that lie there, if it reads only pieces.
+    pieces: Option<Vec<&'a (Slot, KeySpan)>>,
+}
+
+/// A page with the timestamp at which it was read. `None` if its shard has split.
+type DatedPage = Option<(Page, Timestamp)>;
+
+impl FencedRead<DatedPage> for PageRead<'_> {
+    async fn at(&mut self, timestamp: Timestamp) -> Result<DatedPage, TxnError> {
+        self.request.verb.caller.snapshot = timestamp;
+        match self.sender.call(self.shared, self.request).await {
+            Err(Refusal::SplitOff(_)) => Ok(None),
+            answer => Ok(Some((answer?, timestamp))),
+        }
+    }
+
+    fn note_extent(&self, page: Option<&DatedPage>, read_set: &mut ReadSet) {
+        let scan = &self.request.verb;
+        let passed = match page.map(|it| it.as_ref().map(|(page, _)| &page.end)) {
+            Some(None) => return,
+            // An error may tell of any row that the page could have reached.
+            None | Some(Some(PageEnd::Finished)) => scan.span.clone(),
+            Some(Some(PageEnd::SatisfiedBefore(key) | PageEnd::FullBefore(key))) => {
+                scan.span.cut_before(key, scan.direction).0
+            }
+        };
+        match &self.pieces {
+            None => read_set.add_span(self.slots, passed),
+            Some(pieces) => (pieces.iter())
+                .for_each(|(slot, it)| read_set.add_span(SlotRange::only(*slot), it.meet(&passed))),
+        }
+    }
+
+    fn are_alike(&self, one: &DatedPage, other: &DatedPage) -> bool {
+        let (Some((one, _)), Some((other, _))) = (one, other) else {
+            return false;
+        };
+        // A row that is in doubt may count at one of the two timestamps, and not at the other.
+        one.in_doubt.is_empty() && codec::encode(one) == codec::encode(other)
+    }
+}
+
 async fn fetch(
     shared: Rc<Shared>,
     sender: Rc<Sender>,
@@ -258,44 +308,25 @@ async fn fetch(
     mut request: Request,
 ) -> Result<Fetched, TxnError> {
     snapshot.check_readable()?;
-    let (span, direction) = (request.verb.span.clone(), request.verb.direction);
-    let own = || {
-        pieces
-            .iter()
-            .flat_map(|it| it.iter())
-            .filter(|(slot, _)| slots.contains(*slot))
+    let is_here = |(slot, _): &&(Slot, KeySpan)| slots.contains(*slot);
+    let pieces = (pieces.as_deref()).map(|all| Vec::from_iter(all.iter().filter(is_here)));
+    request.verb.pieces =
+        (pieces.as_ref()).map(|own| own.iter().map(|(_, it)| it.clone()).collect());
+    let read = &mut PageRead {
+        shared: &shared,
+        sender: &sender,
+        request: &mut request,
+        slots,
+        pieces,
     };
-    request.verb.pieces = pieces
-        .is_some()
-        .then(|| own().map(|(_, it)| it.clone()).collect());
-    let note = |passed: KeySpan, read_set: &mut ReadSet| match pieces {
-        None => read_set.add_span(slots, passed),
-        Some(_) => {
-            own().for_each(|(slot, it)| read_set.add_span(SlotRange::only(*slot), it.meet(&passed)))
-        }
-    };
-    let read = async |at| {
-        request.verb.caller.snapshot = at;
-        match sender.call(&shared, &mut request).await {
-            Err(Refusal::SplitOff(_)) => Ok(None),
-            answer => Ok(Some(answer?)),
-        }
-    };
-    let extent = |page: Option<&Option<Page>>, read_set: &mut ReadSet| match page
-        .map(|it| it.as_ref().map(|it| &it.end))
-    {
-        Some(None) => {}
-        // An error may tell of any row that the page could have reached.
-        None | Some(Some(PageEnd::Finished)) => note(span.clone(), read_set),
-        Some(Some(PageEnd::SatisfiedBefore(key) | PageEnd::FullBefore(key))) => {
-            note(span.cut_before(key, direction).0, read_set)
-        }
-    };
-    let Some(Page {
-        selected,
-        in_doubt,
-        end,
-    }) = snapshot.read_fenced(&shared, columns, read, extent).await?
+    let Some((
+        Page {
+            selected,
+            in_doubt,
+            end,
+        },
+        read_at,
+    )) = snapshot.read_fenced(&shared, columns, read).await?
     else {
         base::rare!("txn: a scan goes on in both halves of a shard");
         let (selected, rest) = (Vec::new(), Some(request));
@@ -304,7 +335,7 @@ async fn fetch(
     let scan = &request.verb;
     let mut selected = vec![selected];
     if !in_doubt.is_empty() {
-        selected.push(settle(&shared, &sender, &latest, in_doubt, scan.caller.snapshot).await?);
+        selected.push(settle(&shared, &sender, &latest, in_doubt, read_at).await?);
     }
     let mut rest = None;
     if let PageEnd::FullBefore(key) = end {
@@ -321,7 +352,7 @@ async fn settle(
     sender: &Sender,
     latest: &LatestVerdicts,
     in_doubt: Vec<protocol::InDoubtRow>,
-    snapshot: base::Timestamp,
+    snapshot: Timestamp,
 ) -> Result<Selected, TxnError> {
     base::rare!("txn: a scan meets prepared rows");
     let known = latest.borrow().clone();

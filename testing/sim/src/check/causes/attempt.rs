@@ -38,6 +38,13 @@ pub struct Step<'a> {
     pub footprint: Footprint,
 }
 
+impl Step<'_> {
+    /// Whether it writes, locks or commits, which a transaction that has made a stale read may not.
+    pub fn has_an_effect(&self) -> bool {
+        self.footprint.access > Access::Read || self.words.starts_with(&["commit"])
+    }
+}
+
 impl Exchange {
     pub(super) fn span(&self) -> Span {
         self.sent..=self.ended
@@ -126,6 +133,15 @@ impl<'a> Attempt<'a> {
     pub fn imports_its_snapshot(&self) -> bool {
         let import = ["set", "transaction", "snapshot"];
         self.steps.iter().any(|it| it.words.starts_with(&import))
+    }
+
+    /// Whether a statement that was sent before `exchange` may have taken its snapshot.
+    pub fn has_snapshot_before(&self, exchange: &Exchange) -> bool {
+        let is_control = |it: &Step<'_>| {
+            (["begin", "set", "savepoint"].iter()).any(|word| it.words.starts_with(&[word]))
+        };
+        let mut earlier = (self.steps.iter()).take_while(|it| !std::ptr::eq(it.exchange, exchange));
+        earlier.any(|it| !is_control(it))
     }
 
     /// The exchange that asked for its commit, unless the client heard that this failed.

@@ -43,9 +43,15 @@ impl<'a> Case<'a> {
                     Level::RepeatableRead | Level::Unnamed => {
                         let is_behind_a_lock =
                             level == Level::Unnamed && ptr::eq(ours.exchange, self.failed);
+                        let may_be_stale = level == Level::Unnamed
+                            && victim.has_snapshot_before(ours.exchange)
+                            && rival
+                                .commit()
+                                .is_some_and(|it| it.sent < ours.exchange.ended)
+                            && self.failed_steps().any(Step::has_an_effect);
                         may_have_won
                             && their == Access::Write
-                            && (our > Access::Read || defines || is_behind_a_lock)
+                            && (our > Access::Read || defines || is_behind_a_lock || may_be_stale)
                     }
                     Level::Serializable => our.max(their) > Access::Read,
                 };

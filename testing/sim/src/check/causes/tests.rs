@@ -75,6 +75,23 @@ fn a_read_has_a_conflict_only_behind_a_lock_and_where_no_level_was_named() {
 }
 
 #[test]
+fn a_stale_read_excuses_a_later_writes_conflict_where_no_level_was_named() {
+    let after = |begin, committed, last| {
+        let read = (14, 15, "SELECT n FROM t WHERE id = 1", "");
+        passes(&[
+            &[(10, 11, begin, ""), read, (20, 21, last, CONFLICT)],
+            &[(committed, committed + 1, ONE, "")],
+        ])
+    };
+    assert!(after("BEGIN; SELECT 1", 12, TWO));
+    assert!(!after("BEGIN; SELECT 1", 16, TWO), "it was fresh");
+    assert!(!after("BEGIN", 12, TWO), "it took the snapshot");
+    assert!(!after("BEGIN; SELECT 1", 12, "COMMIT"), "it was an audit");
+    let named = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1";
+    assert!(!after(named, 12, TWO));
+}
+
+#[test]
 fn a_conflict_needs_a_rival_that_may_have_committed_the_same_row_meanwhile() {
     let against =
         |begin, rival| passes(&[&[(10, 11, begin, ""), (20, 21, ONE, CONFLICT)], &[rival]]);

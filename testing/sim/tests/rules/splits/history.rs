@@ -11,7 +11,7 @@ fn a_child_has_its_parents_horizon_and_every_version_above_it() {
         let reader = bank.begin().await;
         bank.pay_bob().await;
         bank.pass_ages().await;
-        let mut auditor = bank.reader().await;
+        let mut auditor = bank.repeatable_reader().await;
         auditor.balances().await;
         let _holder = bank.reader_at(reader.snapshot()).await;
         bank.pay_bob().await;

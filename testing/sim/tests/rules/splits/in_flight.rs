@@ -19,7 +19,7 @@ fn a_transaction_with_locks_in_both_halves_reads_them_writes_again_and_commits()
         &["serve-split-off-slots", "scan-split-off-rows"],
         async |bank| {
             let ([lower, upper], mut teller) = (bank.halves(), bank.teller().await);
-            let mut old_reader = bank.reader().await;
+            let mut old_reader = bank.repeatable_reader().await;
             teller.run("BEGIN").await.unwrap();
             teller.add(lower, -10).await.unwrap();
             teller.add(upper, 10).await.unwrap();

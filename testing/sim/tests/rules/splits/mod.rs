@@ -78,7 +78,7 @@ impl Bank<'_> {
 
     /// By key and by a scan, which must agree, at a new snapshot.
     async fn balance(&self, account: Account) -> i64 {
-        let mut reader = self.reader().await;
+        let mut reader = self.repeatable_reader().await;
         let query = |id| {
             format!(
                 "SELECT balance FROM accounts WHERE {id} = {}",

@@ -61,7 +61,7 @@ async fn transfer_amid(bank: &Bank<'_>, is_whole: bool, step: Passage, upsets: [
         bank.sim.sleep(50 * MILLISECOND).await;
         let mut views = Vec::new();
         for it in upsets {
-            let mut reader = bank.reader().await;
+            let mut reader = bank.repeatable_reader().await;
             views.push((reader.balances().await, reader));
             upset(bank, it).await;
         }

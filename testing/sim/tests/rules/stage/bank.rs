@@ -75,7 +75,7 @@ impl<'a> Bank<'a> {
         self.reader_after("BEGIN").await
     }
 
-    /// One that has named its level, so that its snapshot does not follow its locks.
+    /// One that has named its level, so that its snapshot follows neither its locks nor its later statements.
     pub async fn repeatable_reader(&self) -> Teller {
         self.reader_after("BEGIN ISOLATION LEVEL REPEATABLE READ")
             .await
@@ -122,7 +122,7 @@ impl<'a> Bank<'a> {
 
     /// Alice's and Bob's, at a new snapshot.
     pub async fn balances(&self) -> [i64; 2] {
-        self.reader().await.balances().await
+        self.repeatable_reader().await.balances().await
     }
 
     pub async fn now(&self) -> Timestamp {

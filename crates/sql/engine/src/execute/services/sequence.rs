@@ -82,6 +82,7 @@ impl Context<'_> {
 
     /// Fails if the counter was copied meanwhile, perhaps without the new position.
     pub(super) async fn set_values(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
+        (self.txn().await.as_live()).map_or(Ok(()), |txn| txn.check_fresh())?;
         let catalog = &self.newest_catalog(calls).await?;
         let newest = Services {
             catalog,

@@ -76,6 +76,9 @@ impl Locking {
     async fn lock(&self, cx: &Context<'_>, mut rows: Vec<Row>) -> Result<Vec<Row>, Failure> {
         (rows.iter_mut()).for_each(|row| row.resize(self.lock.width, Value::Null));
         for (target, search) in self.lock.targets.iter().zip(&self.searches) {
+            if cx.run.reader()?.is_past_opening_of_queue() {
+                Box::pin(self.drop_later_rows(cx, target, &mut rows)).await?;
+            }
             let homes = rows.iter().map(|row| locate(target, row));
             let (leaves, keys): (Vec<_>, Vec<_>) = homes.collect::<Result<_, _>>()?;
             let table = |place: usize| leaves[place].map_or(&target.table, |it| &it.table);
@@ -110,6 +113,34 @@ impl Locking {
             rows = locked;
         }
         Ok(rows)
+    }
+
+    /// For a queue's cursor: drops the rows that its search would not have found when it was opened.
+    /// That is done before they are locked, so that they are left for other workers.
+    async fn drop_later_rows(
+        &self,
+        cx: &Context<'_>,
+        target: &LockTarget,
+        rows: &mut Vec<Row>,
+    ) -> Result<(), Failure> {
+        let keys = rows.iter().map(|row| Ok(locate(target, row)?.1));
+        let keys = keys.collect::<Result<Vec<_>, SqlError>>()?;
+        let Some(earlier) = cx.run.reader()?.rows_at_opening_of_queue(&keys).await? else {
+            return Ok(());
+        };
+        let filter = target.filter.as_ref().filter(|_| target.router.is_none());
+        let was_found = |stored: Option<Bytes>| match (stored, filter) {
+            (Some(row), Some(it)) => {
+                (it.condition).holds(&*it.padding.fill(&row)?, &self.parameters)
+            }
+            (stored, _) => Ok(stored.is_some()),
+        };
+        let were_found = earlier.into_iter().map(was_found);
+        let mut were_found = were_found
+            .collect::<Result<Vec<_>, SqlError>>()?
+            .into_iter();
+        rows.retain(|_| were_found.next() == Some(true));
+        Ok(())
     }
 
     /// Locks the first `wanted` rows that are free, or as many as there are.
@@ -300,7 +331,7 @@ async fn lock_keys(
     drop(guard);
     let mut written = written.map_err(|error| cx.failure_in(table, error))?;
     cx.note_explicit_lock();
-    cx.run.reader()?.check_locked(keys, &written).await?;
+    cx.run.reader()?.check_locked(keys, &mut written).await?;
     // A join may bring a write to a row again. Its new values must not be worked out from the changed
     // row, and need not be worked out at all unless a routine could tell.
     let is_met_again = |key: &Key| is_for_write && cx.has_touched(key);

@@ -26,6 +26,10 @@ A cluster with no old definitions sends no message for it. A hook at login was w
 Safety does not rest on the wait. `Catalog::compute` refuses to work out any entry of an old index, so whatever slips past gets `55000`.
 A writer first waits in memory, where no deadlock is seen, so that wait ends after five seconds. By then the renewal has its gate up, and the writer waits on a lock like any other.
 
+**Measured once**, on a busy machine with a debug build. The real 0.4.1 served a table of 200,000 rows with an old unique index, on two coordinators. Six clients inserted through both: alone, and in transactions at READ COMMITTED and at the default level.
+One coordinator was restarted with 0.5.0, then with 0.4.1, and then with 0.5.0 again. Every client waited 7.7 s once. None got any error but the `57P01` of those restarts.
+All 11,887 acknowledged rows were there, and both releases found the index whole and read it. With 30,000 rows the wait was 2.1 s.
+
 ## Generated columns
 
 Nothing stored says which release generated a value. And PostgreSQL keeps stored values when their function is replaced, so working every column out again would overwrite, say, the fees of old invoices after a change of rate.
@@ -42,7 +46,7 @@ This is the one part that waits for finalizing, since it changes rows and stores
 ## What went wrong on the way
 
 - **Raising the oldest version changed how the map's log is applied.** A map that names no version is at the build's oldest, and `Upgrade(7)` was applied only if it was above the map's version. The new build would have skipped the entry that 0.4.1 had applied.
-  This was found by reading, nine minutes after it was committed. The entry is now compared with the recorded version.
+  This was found by reading, minutes after it was committed. The entry is now compared with the recorded version.
 - **Printing an expression and binding it again has no fixed point.** `(n / n)::cash` gains one more cast each time. "It differs once bound again" was the test of an old call, so a table was renewed, was still old, and was never finished.
   The test is now on what binding adds: collations, modifiers, and domains with their guards, where a repeated domain counts once.
 - **A node of 0.4.0 hangs up on a newer one, and says nothing.** The new node could not tell that from a stopped cluster, and had already marked its directory, so that 0.4.0 could not take it back.

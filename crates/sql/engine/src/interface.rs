@@ -127,15 +127,6 @@ impl SessionState {
         }
     }
 
-    /// Its transaction has committed, at this time if it wrote anything.
-    pub(crate) fn note_commit(&self, timestamp: Option<Timestamp>) {
-        self.draws.take();
-        self.draft.take();
-        self.last_commit.update(|last| timestamp.or(last));
-        self.variables.commit();
-        self.calls.close_cursors();
-    }
-
     pub(crate) fn refuse_if_read_only(&self, command: &str) -> Result<(), SqlError> {
         if self.variables.access() != Access::ReadOnly {
             return Ok(());

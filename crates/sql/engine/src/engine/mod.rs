@@ -139,15 +139,6 @@ impl Engine {
         Ok(self.executor.coordinator.begin().await?)
     }
 
-    /// The commit timestamp, or `None` if the transaction wrote nothing.
-    pub fn commit(
-        &self,
-        session_state: &crate::SessionState,
-        txn: Transaction,
-    ) -> impl Future<Output = Result<Option<base::Timestamp>, Failure>> {
-        self.executor.commit(session_state, txn)
-    }
-
     pub(crate) fn executor(&self) -> &Executor {
         &self.executor
     }

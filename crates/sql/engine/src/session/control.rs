@@ -93,7 +93,7 @@ impl Session {
         let (transaction, recovery) = (self.transaction.take(), self.recovery.take());
         let shortage = self.state.savepoints.take_shortage();
         if self.state.block != Block::Failed {
-            self.session_state.move_slots_unless_it_failed().await;
+            self.session_state.before_rollback().await;
         }
         self.end_savepoints_access();
         self.restore(Undo::Rollback);

@@ -5,6 +5,7 @@
 //! that transaction may be run afresh. Nothing here knows how the client speaks.
 
 mod activity;
+mod commit_effects;
 mod control;
 mod cursors;
 mod definition_fence;
@@ -287,7 +288,7 @@ impl Session {
 
     /// For a client that says goodbye, and so has had all of its answers.
     pub async fn log_out(&self) {
-        self.session_state.move_slots_unless_it_failed().await;
+        self.session_state.before_rollback().await;
     }
 
     /// Has the transaction run in the ordinary way, in which a wait can be cancelled.
@@ -384,7 +385,6 @@ impl Session {
         self.state.savepoints.clear();
         async move {
             if let Some(transaction) = &mut self.transaction {
-                transaction.set_lock_timeout(self.session_state.variables.timeouts().lock);
                 let executor = self.engine.executor();
                 executor
                     .check_deferred(&self.session_state, transaction)
@@ -399,12 +399,7 @@ impl Session {
     async fn commit(&mut self) -> Result<(), Failure> {
         // A blind transaction commits only in its own epoch. If it does not, its speculation fails.
         self.guess.check(self.speculation_state.catalog_epoch())?;
-        self.state.block = Block::Idle;
-        self.state.savepoints.clear();
-        if self.has_deferred_checks() {
-            Box::pin(self.check_deferred()).await?;
-        }
-        self.session_state.deferred.take();
+        self.before_commit().await?;
         let timeout = self.blind_timeouts();
         let (engine, session_state) = (&self.engine, &self.session_state);
         let mut timestamp =
@@ -413,16 +408,9 @@ impl Session {
                 .commit(engine, session_state, timeout, &mut self.echoes))
             .await?;
         if let Some(transaction) = self.transaction.take() {
-            self.cursors.stop_streaming();
-            self.session_state.calls.close_cursors();
-            timestamp = Box::pin(self.engine.commit(&self.session_state, transaction)).await?;
-            self.cursors.keep_held();
+            timestamp = Box::pin(engine.executor().commit(session_state, transaction)).await?;
         }
-        (self.predecessor, self.first_run) = (None, None);
-        self.session_state.note_commit(timestamp);
-        self.session_state.move_slots().await;
-        self.session_state.effects.clear();
-        self.session_state.calls.client_cursors.settle_held();
+        self.after_commit(timestamp).await;
         Ok(())
     }
 

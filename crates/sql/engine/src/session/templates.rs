@@ -366,6 +366,10 @@ impl Session {
         pipeline: Pipeline,
         unnamed: Option<Rc<Described>>,
     ) -> PipelineOutcome {
+        if self.before_commit().await.is_err() {
+            // The plain path meets the error again, and tells the client.
+            return PipelineOutcome::Failed;
+        }
         let (mut write_set, timeouts) = (pipeline.batch.into_write_set(), self.blind_timeouts());
         write_set.set_rank(self.session_state.blind_draws.borrow().rank());
         if self.redraws > 0 {
@@ -396,7 +400,7 @@ impl Session {
                     self.count(calls, "");
                     self.activity().end_transaction(Ending::Commit);
                 }
-                self.session_state.last_commit.set(Some(commit.timestamp));
+                self.after_commit(Some(commit.timestamp)).await;
                 PipelineOutcome::Committed(commit.echoes)
             }
             Err(WriteSetError::OutcomeUnknown(echoes))
@@ -419,7 +423,6 @@ impl Session {
             }
         };
         pipeline.track_record.note_try();
-        self.session_state.draft.take();
         self.state.statements.unnamed = unnamed;
         outcome
     }

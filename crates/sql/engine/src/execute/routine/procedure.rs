@@ -187,32 +187,30 @@ impl Nest<'_> {
             return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).into());
         }
         let (executor, session_state) = (self.executor, self.session_state);
-        if commits && session_state.deferred.borrow().has_checks() {
-            executor.check_deferred(session_state, self.txn).await?;
+        match commits {
+            true => (session_state.before_commit(executor, Some(self.txn.live_mut()?))).await?,
+            false => session_state.calls.close_cursors(),
         }
-        session_state.calls.close_cursors();
         // The session must have some transaction, whatever becomes of this one.
         let ended = std::mem::replace(
             self.txn.live_mut()?,
             executor.coordinator.begin_beside_locks().await?,
         );
         if commits {
-            session_state.deferred.take();
             session_state.shield.raise();
             let outcome = executor.commit(session_state, ended).await;
             if let Ok(timestamp) = outcome {
                 timestamp.inspect(|_| session_state.effects.note(Effect::Committed));
-                session_state.move_slots().await;
+                session_state.after_commit(timestamp).await;
             }
             session_state.shield.lower();
-            session_state.note_commit(outcome?);
+            outcome?;
         } else {
+            session_state.before_rollback().await;
             ended.roll_back().await;
-            session_state.move_slots().await;
             session_state.restore(Undo::Rollback);
         }
         session_state.effects.note(Effect::EndedTransaction);
-        session_state.calls.client_cursors.settle_held();
         self.begin_transaction(chains).await
     }
 

@@ -147,6 +147,7 @@ impl Executor {
         session_state: &SessionState,
         txn: &mut dyn Txn,
     ) -> Result<(), Failure> {
+        txn.set_lock_timeout(session_state.variables.timeouts().lock);
         // A trigger may put off more.
         while session_state.deferred.borrow().has_checks() {
             let plan_context = PlanContext::new(&self.names(session_state, txn).await?.catalog);

@@ -4,12 +4,13 @@
 //! is declared to be of the type that its literal would have. A string is left to be inferred, as
 //! its literal's type would be. A sign stays in the shape.
 //!
-//! Nothing here reports an error. This lexer knows only the plainest SQL, and gives up at anything
-//! else. If a shape does not parse or bind, or a string does not suit its place, the engine goes
+//! Nothing here reports an error. It takes only the plainest tokens, and gives up at any
+//! other. If a shape does not parse or bind, or a string does not suit its place, the engine goes
 //! back to the original text.
 
 use std::fmt::Write;
 
+use parser::TokenKind;
 use smallvec::SmallVec;
 use types::{Type, Value};
 
@@ -88,7 +89,7 @@ fn first_statement(text: &str) -> Option<Lifted<'_>> {
     let (mut stage, mut expects_value, mut rest) = (Stage::Start, false, text);
     let (mut tail_has_call, mut tail_repeats_literal) = (false, false);
     while !rest.is_empty() && !rest.starts_with(';') {
-        let (kind, length) = first_token(rest.as_bytes())?;
+        let (kind, length) = plain_token(rest.as_bytes())?;
         let token;
         (token, rest) = rest.split_at(length);
         if stage == Stage::Tail && !lifted.literals.is_empty() {
@@ -110,22 +111,22 @@ fn first_statement(text: &str) -> Option<Lifted<'_>> {
                 write!(lifted.shape, " ${} ", lifted.literals.len()).ok()?;
             }
             // A tracer's comment is different each time.
-            None if matches!(kind, Token::Comment) => lifted.shape.push(' '),
+            None if matches!(kind, TokenKind::Comment) => lifted.shape.push(' '),
             None => lifted.shape.push_str(token),
         }
         expects_value = match kind {
-            Token::Space | Token::Comment => expects_value,
+            TokenKind::Space | TokenKind::Comment => expects_value,
             // The key in `facts ->> 'ref'` stays, so that an index on that expression is recognised.
-            Token::Symbol
+            TokenKind::Symbol
                 if ["->", "->>", "#>", "#>>"]
                     .iter()
                     .any(|it| lifted.shape.ends_with(it)) =>
             {
                 false
             }
-            Token::Symbol => LEADING_SYMBOLS.contains(&token.as_bytes()[0]),
-            Token::Word if stage == Stage::Tail && is_among(token, &SPOILERS) => return None,
-            Token::Word => {
+            TokenKind::Symbol => LEADING_SYMBOLS.contains(&token.as_bytes()[0]),
+            TokenKind::Word if stage == Stage::Tail && is_among(token, &SPOILERS) => return None,
+            TokenKind::Word => {
                 stage = match stage {
                     Stage::Start if is_among(token, &["select"]) && is_lone_call(rest) => {
                         Stage::Lifting
@@ -134,7 +135,7 @@ fn first_statement(text: &str) -> Option<Lifted<'_>> {
                 };
                 is_among(token, &LEADING_WORDS)
             }
-            Token::QuotedName | Token::Number | Token::String => false,
+            _ => false,
         };
     }
     lifted.original = &text[..text.len() - rest.len()];
@@ -148,7 +149,7 @@ fn is_lone_call(mut rest: &str) -> bool {
     };
     // What stands outside its parentheses, with a `w` for each word.
     let (mut outline, mut depth, mut name) = (SmallVec::<[u8; 8]>::new(), 0, "");
-    while let Some((kind, length)) = first_token(rest.as_bytes())
+    while let Some((kind, length)) = plain_token(rest.as_bytes())
         && !rest.starts_with(';')
         && outline.len() < 8
     {
@@ -156,9 +157,9 @@ fn is_lone_call(mut rest: &str) -> bool {
         (token, rest) = rest.split_at(length);
         depth -= i32::from(token == ")");
         match kind {
-            Token::Space | Token::Comment => {}
+            TokenKind::Space | TokenKind::Comment => {}
             _ if depth != 0 => {}
-            Token::Word | Token::QuotedName => {
+            TokenKind::Word | TokenKind::QuotedName => {
                 name = if outline.contains(&b'(') { name } else { token };
                 outline.push(b'w');
             }
@@ -171,10 +172,10 @@ fn is_lone_call(mut rest: &str) -> bool {
         && is_users(&name.trim_matches('"').to_ascii_lowercase())
 }
 
-fn literal(kind: Token, token: &str) -> Option<(Value, Option<Type>)> {
+fn literal(kind: TokenKind, token: &str) -> Option<(Value, Option<Type>)> {
     match kind {
-        Token::String => Some((token[1..token.len() - 1].replace("''", "'").into(), None)),
-        Token::Number => {
+        TokenKind::String => Some((token[1..token.len() - 1].replace("''", "'").into(), None)),
+        TokenKind::Number => {
             // With a minus sign, each of these would be of a narrower type than it is without.
             let is_extreme = |number: u64| number == 1 << 31 || number == 1 << 63;
             if token.parse().is_ok_and(is_extreme) {
@@ -191,55 +192,23 @@ fn is_among(word: &str, keywords: &[&str]) -> bool {
     keywords.iter().any(|it| it.eq_ignore_ascii_case(word))
 }
 
-#[derive(Clone, Copy)]
-enum Token {
-    Space,
-    Comment,
-    Symbol,
-    Word,
-    QuotedName,
-    Number,
-    String,
-}
-
 /// The kind and the length of the token that `text` starts with, if it is a plain one.
-fn first_token(text: &[u8]) -> Option<(Token, usize)> {
-    let is_letter = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii();
-    let run = |belongs: &dyn Fn(u8) -> bool| text.iter().take_while(|it| belongs(**it)).count();
-    Some(match *text {
-        [] | [b'$' | b'\\', ..] => return None,
-        [b'-', b'-', ..] => (Token::Comment, run(&|byte| !matches!(byte, b'\n' | b'\r'))),
-        [b'/', b'*', ..] => (Token::Comment, comment_length(text)?),
-        [b'\'', ..] => (Token::String, quoted_length(text)?),
-        [b'"', ..] => (Token::QuotedName, quoted_length(text)?),
-        [b'0'..=b'9', ..] => {
-            let length = run(&|byte| is_letter(byte) || byte == b'.');
-            let mut parts = text[..length].splitn(2, |byte| *byte == b'.');
-            let is_digits = |part: &[u8]| !part.is_empty() && part.iter().all(u8::is_ascii_digit);
-            parts.all(is_digits).then_some((Token::Number, length))?
+fn plain_token(text: &[u8]) -> Option<(TokenKind, usize)> {
+    let (kind, length) = parser::first_token(text)?;
+    let is_plain = match kind {
+        TokenKind::Space | TokenKind::Comment | TokenKind::Word => true,
+        // A backslash might escape a quote.
+        TokenKind::QuotedName | TokenKind::String | TokenKind::PrefixedString => {
+            !text[..length].contains(&b'\\')
         }
-        [byte, ..] if is_letter(byte) => (Token::Word, run(&is_letter)),
-        [byte, ..] if byte.is_ascii_whitespace() => (Token::Space, 1),
-        _ => (Token::Symbol, 1),
-    })
-}
-
-/// A comment within a comment is left to the real lexer.
-fn comment_length(text: &[u8]) -> Option<usize> {
-    let inside = text[2..]
-        .windows(2)
-        .position(|it| it == b"*/" || it == b"/*")?;
-    (text[2 + inside] == b'*').then_some(inside + 4)
-}
-
-/// A backslash might escape the quote, so it is left to the real lexer.
-fn quoted_length(text: &[u8]) -> Option<usize> {
-    let (quote, mut length) = (text[0], 0);
-    while text.get(length) == Some(&quote) {
-        let inside = &text[length + 1..];
-        length += 2 + inside.iter().position(|byte| *byte == quote)?;
-    }
-    (!text[..length].contains(&b'\\')).then_some(length)
+        TokenKind::Symbol => text[0] != b'\\',
+        // The number might go on, as `1e5`, `0x1` and `1.` do.
+        TokenKind::Number => text.get(length).is_none_or(|next| {
+            next.is_ascii() && !next.is_ascii_alphanumeric() && !b"_.".contains(next)
+        }),
+        TokenKind::Dollar | TokenKind::Unterminated => false,
+    };
+    is_plain.then_some((kind, length))
 }
 
 #[cfg(test)]
@@ -289,6 +258,8 @@ mod tests {
     fn a_comment_is_a_space() {
         let text = "/* a;' */DELETE/**/FROM t WHERE a = -- 2;\n 1; -- b";
         assert_eq!(shapes(text), ["DELETE FROM t WHERE a = $1 [1]"]);
+        let nested = "DELETE FROM t WHERE a = /* /* 2 */ 3 */ 1";
+        assert_eq!(shapes(nested), ["DELETE FROM t WHERE a = $1 [1]"]);
     }
 
     #[test]
@@ -318,7 +289,7 @@ mod tests {
     fn anything_out_of_the_ordinary_is_left_to_the_parser() {
         for oddity in [
             "/* a",
-            "/* /* a */ */",
+            "/* /* a */",
             "$1",
             "$$a$$",
             "'\\'",

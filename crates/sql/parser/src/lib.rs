@@ -7,12 +7,14 @@
 //! This crate knows nothing of which tables, types or functions exist.
 
 pub mod ast;
+mod lexer;
 mod parse;
 mod print;
 mod tokens;
 mod wording;
 mod words;
 
+pub use lexer::{TokenKind, first_token};
 pub use parse::spelling::{
     Mention, Source, Spelling, quoted_literals, spelling, spelling_of_body, stars_after,
     with_outputs_named,

@@ -1,7 +1,9 @@
 //! Counts a text's tokens without keeping them, to know beforehand what parsing it will cost.
 //!
-//! The count may be too high, but must not be too low. So it follows PostgreSQL's lexer exactly in
-//! where quotes and comments end, and otherwise takes each mark of punctuation for a token.
+//! The count may be too high, but must not be too low. So where the lexer cannot tell, every byte of the
+//! rest counts as a token.
+
+use crate::lexer::token_length;
 
 /// The grammar's tree gives each name and each operator a list of its own, with room for four nodes.
 const NAME_BYTES: usize = 3400;
@@ -36,7 +38,7 @@ impl Census {
                 break;
             };
             let token;
-            (token, rest) = rest.split_at(length.min(rest.len()));
+            (token, rest) = rest.split_at(length);
             // Unless it is a comment, a token that holds an operator after its first byte is quoted.
             let unquoted = if is_operator(*first) {
                 token
@@ -85,99 +87,6 @@ fn parsing_bytes(token: &[u8]) -> usize {
         }
         _ => NAME_BYTES,
     }
-}
-
-/// `None` if it takes more than this lexer to tell, and so the rest could be all tokens.
-pub(crate) fn token_length(text: &[u8]) -> Option<usize> {
-    Some(match text {
-        [b'-', b'-', ..] => run(text, |byte| !matches!(byte, b'\n' | b'\r')),
-        [b'/', b'*', ..] => comment_length(text),
-        [b'e' | b'E', b'\'', ..] => escape_string_length(text)?,
-        // A string of bits has no doubled quotes.
-        [b'b' | b'B' | b'x' | b'X', b'\'', rest @ ..] => 3 + run(rest, |byte| byte != b'\''),
-        [quote @ (b'\'' | b'"'), ..] => quoted_length(text, *quote),
-        [b'$', rest @ ..] if rest.first().is_some_and(u8::is_ascii_digit) => {
-            1 + run(rest, |byte| byte.is_ascii_digit())
-        }
-        [b'$', rest @ ..] => dollar_string_length(text, rest).unwrap_or(1),
-        [b'0'..=b'9', ..] => number_length(text)?,
-        [first, ..] if is_letter(*first) => run(text, |byte| is_in_word(byte) || byte == b'$'),
-        _ => 1,
-    })
-}
-
-fn run(text: &[u8], is_within: impl Fn(u8) -> bool) -> usize {
-    text.iter().take_while(|byte| is_within(**byte)).count()
-}
-
-/// A quote that is doubled ends nothing.
-fn quoted_length(text: &[u8], quote: u8) -> usize {
-    let mut length = 0;
-    while text.get(length) == Some(&quote) {
-        length += 2 + run(&text[length + 1..], |byte| byte != quote);
-    }
-    length
-}
-
-fn is_letter(byte: u8) -> bool {
-    byte.is_ascii_alphabetic() || byte == b'_' || !byte.is_ascii()
-}
-
-fn is_in_word(byte: u8) -> bool {
-    is_letter(byte) || byte.is_ascii_digit()
-}
-
-/// Where letters run on from digits into a quote, the number's form decides what kind of quote it is.
-fn number_length(text: &[u8]) -> Option<usize> {
-    let digits_at = |start: usize| start + run(&text[start..], |byte| byte.is_ascii_digit());
-    let digits = match text[digits_at(0)..] {
-        [b'.', b'0'..=b'9', ..] => digits_at(digits_at(0) + 1),
-        _ => digits_at(0),
-    };
-    let word = digits + run(&text[digits..], is_in_word);
-    (word == digits || !matches!(text.get(word), Some(b'\'' | b'$'))).then_some(digits)
-}
-
-/// Comments nest.
-fn comment_length(text: &[u8]) -> usize {
-    let (mut length, mut depth) = (2, 1);
-    while depth > 0 && length < text.len() {
-        match text[length..] {
-            [b'/', b'*', ..] => (length, depth) = (length + 2, depth + 1),
-            [b'*', b'/', ..] => (length, depth) = (length + 2, depth - 1),
-            _ => length += 1,
-        }
-    }
-    length
-}
-
-/// A string on a later line may continue this one, escapes and all, which is not followed here.
-fn escape_string_length(text: &[u8]) -> Option<usize> {
-    let mut length = 2;
-    loop {
-        match text.get(length..).unwrap_or_default() {
-            [b'\\', ..] | [b'\'', b'\'', ..] => length += 2,
-            [b'\'', rest @ ..] => {
-                let next = &rest[run(rest, |byte| byte <= b' ')..];
-                return (!matches!(next, [b'\'', ..] | [b'-', b'-', ..])).then_some(length + 1);
-            }
-            [] => return Some(length),
-            _ => length += 1,
-        }
-    }
-}
-
-/// `None` if the dollar sign before `rest` opens no string.
-fn dollar_string_length(text: &[u8], rest: &[u8]) -> Option<usize> {
-    let tag_length = run(rest, is_in_word);
-    if rest.get(tag_length) != Some(&b'$') {
-        return None;
-    }
-    let (tag, body) = text.split_at(tag_length + 2);
-    let end = body
-        .windows(tag.len())
-        .position(|it| it[0] == b'$' && it == tag);
-    Some(end.map_or(text.len(), |end| end + 2 * tag.len()))
 }
 
 #[cfg(test)]

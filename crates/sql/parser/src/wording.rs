@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::tokens::token_length;
+use crate::lexer::token_length;
 
 /// As PostgreSQL's `track_activity_query_size` is by default.
 const MAX_WRITTEN_BYTES: usize = 1024;

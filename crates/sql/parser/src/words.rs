@@ -2,7 +2,7 @@
 
 use types::identifier::MAX_NAME_BYTES;
 
-use crate::tokens::token_length;
+use crate::lexer::token_length;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Word {
@@ -18,7 +18,7 @@ pub fn words(text: &str) -> Option<Vec<Word>> {
     let (mut last, mut qualifier) = (None, None);
     while !rest.is_empty() {
         let token;
-        (token, rest) = rest.split_at_checked(token_length(rest.as_bytes())?.min(rest.len()))?;
+        (token, rest) = rest.split_at_checked(token_length(rest.as_bytes())?)?;
         match token.as_bytes() {
             [b'-', b'-', ..] | [b'/', b'*', ..] | [..=b' '] => {}
             [b'u' | b'U'] if rest.starts_with("&\"") => return None,

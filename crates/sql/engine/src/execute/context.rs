@@ -68,7 +68,7 @@ pub struct Run {
     /// Keeps from its reader what its routines and triggers write, from when it starts.
     view: std::cell::OnceCell<Option<coordinator::ReadView>>,
     /// Those of the trigger that it is part of.
-    pub(super) transition_tables: Option<Rc<super::trigger::TransitionTables>>,
+    pub(super) transition_tables: Option<Rc<super::firing::TransitionTables>>,
     pub(super) tuplestore: RefCell<Option<Box<Tuplestore>>>,
     pub(super) after_statement: RefCell<AfterStatementQueue>,
     pub(super) event_order: EventOrder,

@@ -1,52 +1,24 @@
 //! EXPLAIN: shows a plan and, with ANALYZE, what running it took.
 
-use std::cell::RefCell;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use base::{HashMap, ShardId, Slot};
+use base::HashMap;
 use coordinator::{Traffic, Transaction};
 use parser::ast::{Explain, ExplainFormat, IsolationLevel};
 use planner::{Fitness, Outline, Outliner, Root};
 use serde_json::{Map, Value as Json, json};
 use types::SqlError;
 
+use super::activity::Activity;
 use super::{Context, Executor, Permitted, Run};
 use crate::interface::Nowhere;
 use crate::route::{self, Choice, Circumstances};
 use crate::{CommandTag, Failure, RowSink, SessionState, Templates};
 
-/// What each node has done, by its identity.
-#[derive(Default)]
-pub struct Activities(RefCell<HashMap<usize, Activity>>);
-
-#[derive(Clone, Default)]
-pub struct Activity {
-    pub loops: usize,
-    pub rows: usize,
-    shards: BTreeSet<ShardId>,
-}
-
 struct Analysis {
     activities: HashMap<usize, Activity>,
     traffic: Traffic,
     time: Duration,
-}
-
-impl Context<'_> {
-    /// Has no effect, unless the statement is being analysed.
-    pub(super) fn note_activity(&self, node: usize, note: impl FnOnce(&mut Activity)) {
-        if let Some(Activities(all)) = self.run.kept.activities.as_deref() {
-            note(all.borrow_mut().entry(node).or_default());
-        }
-    }
-
-    /// Notes that a node asks the shards that hold these slots. `None` stands for all slots.
-    pub(super) fn note_shards(&self, node: usize, slots: impl Iterator<Item = Option<Slot>>) {
-        let shards =
-            slots.flat_map(|slot| self.run.reader.iter().flat_map(move |it| it.shards(slot)));
-        self.note_activity(node, |activity| activity.shards.extend(shards));
-    }
 }
 
 impl Executor {

@@ -8,7 +8,7 @@ use resources::spill::{ListReader, SpillList};
 use types::{SqlError, Value};
 
 use super::Context;
-use super::trigger::Firing;
+use super::firing::Firing;
 
 /// A firing's place in its statement's queue, the number of its kind, and its rows.
 type Item = (u64, usize, [Value; 2]);

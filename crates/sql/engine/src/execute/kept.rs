@@ -9,7 +9,7 @@ use tokio::sync::{Mutex, OnceCell};
 use types::Value;
 
 use super::Row;
-use super::explain::Activities;
+use super::activity::Activities;
 use super::gather::MAX_LOOKUPS;
 use super::stream::{Probed, Spool};
 use super::subquery::Answer;

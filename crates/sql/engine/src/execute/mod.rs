@@ -1,12 +1,15 @@
 //! Carries out plans in a transaction. This is the only part of the engine that waits.
 
+mod activity;
 mod catalog_reads;
 mod context;
 mod cursor;
 mod define;
 mod evaluate;
 mod explain;
+mod feeds;
 mod fetcher;
+mod firing;
 mod firing_list;
 mod gather;
 mod kept;
@@ -49,7 +52,7 @@ pub use write::{Deferred, LateRows, Loader};
 use crate::{Audience, CommandTag, Failure, RowSink, SessionState, Settings};
 use catalog::Namespace;
 use parser::ast::Statement;
-use planner::{Picks, Root};
+use planner::{Node, Picks, Root};
 
 pub struct Executor {
     pub host: Host,
@@ -202,15 +205,18 @@ impl Context<'_> {
                 superseded.reveal(self, usize::MAX);
                 tag
             }
-            Root::Query(query) => {
-                let (mut stream, mut count) = (Stream::open(query, parameters), 0);
-                while let Some(rows) = stream.next(self).await? {
-                    count += rows.len() as u64;
-                    self.give(sink, rows).await?;
-                }
-                CommandTag::Select(count)
-            }
+            Root::Query(query) => CommandTag::Select(self.give_query_rows(query, sink).await?),
             _ => return Err(SqlError::internal("that is neither a query nor a write").into()),
         })
+    }
+
+    /// Kept apart from [`give_rows`](Self::give_rows), so that its stream shares its space with a write.
+    async fn give_query_rows(&self, query: &Node, sink: &mut impl RowSink) -> Result<u64, Failure> {
+        let (mut stream, mut count) = (Stream::open(query, &self.run.parameters), 0);
+        while let Some(rows) = stream.next(self).await? {
+            count += rows.len() as u64;
+            self.give(sink, rows).await?;
+        }
+        Ok(count)
     }
 }

@@ -1,6 +1,6 @@
 //! The statements that concern only the session: BEGIN, COMMIT, SET, SHOW and their kin.
 
-use types::{SqlError, SqlState, Type, Value};
+use types::{SqlError, SqlState};
 
 use super::identity::IdentityChange;
 use super::restore::Undo;
@@ -10,7 +10,7 @@ use crate::variables::{
     self, DEFAULT_DEFERRABLE, DEFAULT_ISOLATION, DEFAULT_READ_ONLY, DEFERRABLE, ISOLATION, Moment,
     READ_ONLY,
 };
-use crate::{CommandTag, Failure, ResultColumn, RowSink};
+use crate::{CommandTag, Failure, RowSink};
 use parser::ast::{Discard, Sequel, SessionStatement, SetScope, TransactionMode};
 
 const THIS_BLOCK: [&str; 3] = [ISOLATION.name, READ_ONLY.name, DEFERRABLE.name];
@@ -254,22 +254,6 @@ impl Session {
         self.session_state.variables.set(name, text, scope, moment)
     }
 
-    async fn show(
-        &self,
-        statement: &SessionStatement,
-        sink: &mut impl RowSink,
-    ) -> Result<(), SqlError> {
-        let variables = &self.session_state.variables;
-        let rows = match statement {
-            SessionStatement::Show(name) => vec![vec![variables.show(name)?.into()]],
-            _ => (variables.settings().into_iter())
-                .map(|setting| vec![setting.name.into(), setting.shown.into(), Value::Null])
-                .collect(),
-        };
-        sink.columns(&columns(statement)?.unwrap_or_default());
-        sink.rows(rows).await
-    }
-
     async fn discard_all(&mut self) -> Result<&'static str, Failure> {
         self.refuse_if_failed()?;
         self.refuse_inside_block("DISCARD ALL")?;
@@ -281,17 +265,6 @@ impl Session {
         self.session_state.sequences.take();
         Ok("DISCARD ALL")
     }
-}
-
-/// The columns of the rows that a session statement returns, if it returns any.
-pub fn columns(statement: &SessionStatement) -> Result<Option<Vec<ResultColumn>>, SqlError> {
-    let names = match statement {
-        SessionStatement::Show(name) => vec![variables::spelling(name)?],
-        SessionStatement::ShowAll => vec!["name", "setting", "description"],
-        _ => return Ok(None),
-    };
-    let column = |name: &str| ResultColumn::new(name, Type::Text);
-    Ok(Some(names.into_iter().map(column).collect()))
 }
 
 /// The warning for a statement that is allowed in `block`, but probably a mistake there.

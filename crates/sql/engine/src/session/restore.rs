@@ -12,12 +12,13 @@ use catalog_store::{Draft, Preparations};
 use coordinator::Transaction;
 
 use super::guess::Guess;
-use super::savepoints::Savepoints;
+use super::saved::Saved;
+use super::savepoint_stack::Savepoints;
 use super::speculation::SpeculationState;
 use super::statements::Statements;
 use super::{Block, Session};
 use crate::effects::Mark;
-use crate::execute::{Deferred, LogPlace, SavedCalls, SavepointNumber, Sequences};
+use crate::execute::{LogPlace, SavedCalls, Sequences};
 use crate::replication::SlotPositions;
 use crate::variables::Variables;
 use crate::{Cause, Failure, SessionState};
@@ -30,18 +31,6 @@ pub enum Undo<'a> {
     Savepoint(&'a Saved),
     RetryTransaction(&'a Checkpoint, Cause),
     Rollback,
-}
-
-/// What a point within a transaction keeps of the session. Cheap to clone.
-#[derive(Clone)]
-pub struct Saved {
-    pub number: SavepointNumber,
-    /// How many savepoints are in force once the session is back here.
-    savepoints: usize,
-    pub variables: Variables,
-    pub deferred: Deferred,
-    pub draft: Draft,
-    slots: SlotPositions,
 }
 
 /// A session as it was before a statement that may be retried.

@@ -11,93 +11,21 @@ use futures_lite::future::or;
 use tokio::sync::oneshot;
 use types::{SqlError, SqlState};
 
-use super::restore::{Saved, Undo};
+use super::restore::Undo;
+use super::savepoint_stack::{Savepoint, Shortage};
 use super::{Block, Session};
 use crate::execute::SavepointNumber;
 use crate::{Described, Failure};
 use parser::ast::{SessionStatement, Statement};
 
-/// The most that are in force at once. Some drivers never release theirs.
+/// The most savepoints that are in force at once. Some drivers never release theirs.
 const MAX_SAVEPOINTS: usize = 250_000;
-
-/// Those in force, outermost first. A checkpoint shares them, so setting one must not copy the rest.
-#[derive(Clone, Default)]
-pub struct Savepoints {
-    stack: Rc<imbl::Vector<Savepoint>>,
-    last_set: SavepointNumber,
-    /// Kept until the failed block ends, or goes back to a savepoint.
-    shortage: Option<Rc<Shortage>>,
-}
-
-/// A lack of room that has failed the block. It can strike even SAVEPOINT and RELEASE, which drivers
-/// send of their own accord and do not expect to fail. So it is told again to one that carries on.
-struct Shortage {
-    error: SqlError,
-    /// The savepoint that it refused. An older one of that name is not the one that the client means.
-    refused: Option<Rc<str>>,
-}
-
-#[derive(Clone)]
-struct Savepoint {
-    name: Rc<str>,
-    saved: Saved,
-    /// About how much memory it takes, with all those before it.
-    total_bytes: usize,
-}
 
 /// Where the transaction of a failed block is.
 pub enum Recovery {
     /// Dropping this rolls it back.
     UnderWay(oneshot::Receiver<Result<Transaction, TxnError>>),
     Lost(TxnError),
-}
-
-impl Savepoints {
-    pub fn len(&self) -> usize {
-        self.stack.len()
-    }
-
-    pub fn held_bytes(&self) -> usize {
-        self.stack.last().map_or(0, |last| last.total_bytes)
-    }
-
-    pub fn clear(&mut self) {
-        if self.len() > 0 {
-            self.stack = Rc::default();
-        }
-    }
-
-    pub fn truncate(&mut self, count: usize) {
-        Rc::make_mut(&mut self.stack).truncate(count);
-    }
-
-    pub fn last_set(&self) -> SavepointNumber {
-        self.last_set
-    }
-
-    pub fn note_set(&mut self, number: SavepointNumber) {
-        self.last_set = number;
-    }
-
-    pub fn take_shortage(&mut self) -> Option<SqlError> {
-        self.shortage.take().map(|it| it.error.clone())
-    }
-
-    fn refuse(&mut self, name: &str, error: SqlError) -> SqlError {
-        self.shortage = Some(Rc::new(Shortage {
-            error: error.clone(),
-            refused: Some(name.into()),
-        }));
-        error
-    }
-
-    fn depth_of(&self, name: &str) -> Result<usize, SqlError> {
-        let depth = self.stack.iter().rposition(|it| *it.name == *name);
-        depth.ok_or_else(|| {
-            let message = format!("savepoint \"{name}\" does not exist");
-            SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, message)
-        })
-    }
 }
 
 impl Session {
@@ -134,7 +62,7 @@ impl Session {
 
     /// A rollback to this one, or to any before it, closes the portals that are opened now.
     pub fn last_savepoint(&self) -> SavepointNumber {
-        self.state.savepoints.last_set
+        self.state.savepoints.last_set()
     }
 
     pub(super) fn set_savepoint(&mut self, name: &str) -> Result<&'static str, Failure> {

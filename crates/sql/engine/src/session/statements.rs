@@ -11,7 +11,7 @@ use types::{Operation, Service, SqlError, SqlState, Type, Value};
 
 use super::guess::Guess;
 use super::speculation::SpeculationState;
-use super::{Block, Session, Templated, control};
+use super::{Block, Session, Templated, show};
 use crate::execute::{Services, Unexpected};
 use crate::{Charge, Description, Failure, Prepared, ResultColumn};
 use binder::{Preparation, TimeLiterals};
@@ -167,7 +167,7 @@ impl Session {
         };
         Unexpected::unless(Templated::may_have(prepared))?;
         let description = match prepared.statement() {
-            Statement::Session(it) => describe_unbound(declared, control::columns(it)?),
+            Statement::Session(it) => describe_unbound(declared, show::columns(it)?),
             _ => {
                 let plan = (self.engine).ready_plan(prepared, &self.session_state, txn.epoch);
                 plan.ok_or(Unexpected)?.description.clone()
@@ -332,7 +332,7 @@ impl Session {
     ) -> Result<(Rc<Description>, Option<Rc<Plan>>), Failure> {
         let unbound = |columns| Ok((describe_unbound(declared, columns), None));
         match prepared.statement() {
-            Statement::Session(statement) => return unbound(control::columns(statement)?),
+            Statement::Session(statement) => return unbound(show::columns(statement)?),
             Statement::Cursor(_) | Statement::Prepare(_) => return unbound(None),
             Statement::Execute(execute) => return unbound(self.columns_of(execute)),
             _ => {}

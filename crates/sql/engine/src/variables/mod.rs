@@ -25,7 +25,7 @@ pub use table::{
 
 use crate::POSTGRES_VERSION;
 use rule::Rule;
-use table::Variable;
+use rule::Variable;
 
 /// The most that a session's variables may hold, names included. More is refused with 54000.
 const MAX_BYTES: usize = 1 << 20;
@@ -92,7 +92,7 @@ impl Values {
     }
 
     /// Zero turns a timeout off.
-    fn timeout(&self, variable: &table::Variable) -> Option<Duration> {
+    fn timeout(&self, variable: &Variable) -> Option<Duration> {
         rule::span(self.get(variable)).filter(|span| !span.is_zero())
     }
 

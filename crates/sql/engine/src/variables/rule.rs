@@ -6,7 +6,12 @@ use parser::ast::{Access, IsolationLevel};
 use types::time::Zone;
 use types::{SqlError, SqlState, Type, Value, wire};
 
-use super::table::Variable;
+/// A variable that SET and SHOW know. `table` lists them all.
+pub struct Variable {
+    pub name: &'static str,
+    pub default: &'static str,
+    pub rule: Rule,
+}
 
 #[derive(Clone, Copy)]
 pub enum Rule {

@@ -2,13 +2,7 @@
 
 use types::{SqlError, SqlState};
 
-use super::rule::Rule;
-
-pub struct Variable {
-    pub name: &'static str,
-    pub default: &'static str,
-    pub rule: Rule,
-}
+use super::rule::{Rule, Variable};
 
 const fn variable(name: &'static str, default: &'static str, rule: Rule) -> Variable {
     Variable {

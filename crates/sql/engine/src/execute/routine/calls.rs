@@ -14,7 +14,7 @@ use types::{SqlError, SqlState};
 
 use super::client_cursors::{ClientCursor, ClientCursors, Reversal};
 use super::open_cursor::{Cursor, Place, Remainder};
-use crate::execute::trigger::Firing;
+use crate::execute::firing::Firing;
 use crate::execute::{Executor, Run, SavepointNumber};
 
 /// Routines and triggers inside one another. PostgreSQL's default stack has room for about as many.

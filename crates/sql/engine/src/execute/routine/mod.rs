@@ -48,7 +48,7 @@ pub use self::open_cursor::Remainder;
 use self::outcome::Outcome;
 pub use self::rows::Rows;
 pub use self::unstarted::Unstarted;
-use super::trigger::Firing;
+use super::firing::Firing;
 use super::{Context, Executor, Row, Run};
 use crate::effects::Effect;
 use crate::{Failure, SessionState};

@@ -16,7 +16,7 @@ use super::source::Needed;
 use super::source::Source;
 use super::{Nest, Rows, Variable};
 use crate::effects::Effect;
-use crate::execute::trigger::Firing;
+use crate::execute::firing::Firing;
 use crate::execute::{Executor, Held};
 use crate::{Failure, SessionState};
 

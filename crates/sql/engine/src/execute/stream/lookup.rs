@@ -15,7 +15,8 @@ use planner::{HashJoin, LookupJoin, Together};
 use resources::Share;
 use types::{Array, Expr, row};
 
-use super::join::{Hashed, Hashing, goes_alone, joined};
+use super::join::Hashing;
+use super::matching::{Hashed, goes_alone, joined};
 use super::{Pace, Pulled, Source, Stream};
 use crate::Failure;
 use crate::execute::evaluate::with_slots;

@@ -12,6 +12,7 @@ mod inverted;
 mod join;
 mod lock;
 mod lookup;
+mod matching;
 mod parts;
 mod passing;
 mod probe;
@@ -30,10 +31,11 @@ use std::collections::VecDeque;
 use async_trait::async_trait;
 use planner::{Node, Operator};
 use resources::{Gauge, Share};
+use types::{Selected, SqlError};
 
 pub use common::Spool;
 pub use gathered::Finished;
-pub use join::Pair;
+pub use matching::Pair;
 pub use probe::Probed;
 
 use super::memory::MemoryReservation;
@@ -297,4 +299,11 @@ fn source(node: &Node, parameters: &Parameters) -> Box<dyn Source> {
 /// These columns of a row.
 fn pick(row: &[types::Value], columns: &[usize]) -> Row {
     columns.iter().map(|&column| row[column].clone()).collect()
+}
+
+fn rows_of(selected: Selected) -> Result<Vec<Row>, SqlError> {
+    match selected {
+        Selected::Rows(rows) => Ok(rows),
+        Selected::Groups(_) => Err(SqlError::internal("a shard sent groups in place of rows")),
+    }
 }

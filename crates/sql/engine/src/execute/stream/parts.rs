@@ -11,7 +11,7 @@ use types::packed::{HashTable, Parcel, Run};
 use types::{Selection, Selector, SqlError, Value};
 
 use super::Stream;
-use super::read::rows_of;
+use super::rows_of;
 use crate::Failure;
 use crate::execute::evaluate::with_slots;
 use crate::execute::{Context, Parameters};

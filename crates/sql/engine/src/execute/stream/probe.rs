@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use planner::Probe;
 use tokio::sync::OnceCell;
 
-use super::join::Hashed;
+use super::matching::Hashed;
 use super::{Pulled, Source, Stream};
 use crate::Failure;
 use crate::execute::{Context, Parameters};

@@ -15,7 +15,7 @@ use types::{Direction, Output, Selected, Selection, Selector, SqlError, Value, k
 use super::gathered::{Finished, Gathering};
 use super::lock::lock_rows;
 use super::parts::Broadcast;
-use super::{Pace, Pulled, Source, Stream};
+use super::{Pace, Pulled, Source, Stream, rows_of};
 use crate::Failure;
 use crate::execute::gather::Use;
 use crate::execute::{Context, Parameters, Row};
@@ -381,11 +381,4 @@ async fn select(
 ) -> Result<Selected, SqlError> {
     let selector = Selector::new(selection, parameters);
     cx.select(selector, rows.iter().flatten(), |it, row| it.feed(row))
-}
-
-pub fn rows_of(selected: Selected) -> Result<Vec<Row>, SqlError> {
-    match selected {
-        Selected::Rows(rows) => Ok(rows),
-        Selected::Groups(_) => Err(SqlError::internal("a shard sent groups in place of rows")),
-    }
 }

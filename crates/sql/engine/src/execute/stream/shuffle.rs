@@ -19,7 +19,7 @@ use types::{Output, Selected, Selection, Selector, SqlError};
 
 use super::gathered::{Finished, Gathering};
 use super::parts::{Broadcast, Part, Parts};
-use super::read::rows_of;
+use super::rows_of;
 use super::{Pulled, Source};
 use crate::Failure;
 use crate::execute::evaluate::with_slots;

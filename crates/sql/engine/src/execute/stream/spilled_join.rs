@@ -8,7 +8,7 @@ use resources::spill::{Reordered, Reordering, Sorted, Sorter, by_columns};
 use types::{Expr, Value};
 
 use super::Stream;
-use super::join::{Hashed, Matching};
+use super::matching::{Hashed, Matching};
 use crate::Failure;
 use crate::execute::{Context, Parameters, Row};
 

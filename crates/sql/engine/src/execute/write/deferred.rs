@@ -18,8 +18,8 @@ use planner::{Link, PlanContext, Reference};
 use resources::Share;
 use types::SqlError;
 
+use crate::execute::firing::Firing;
 use crate::execute::firing_list::FiringList;
-use crate::execute::trigger::Firing;
 use crate::execute::{Context, Executor, Run};
 use crate::{Charge, CommandTag, Failure, SessionState};
 

@@ -10,12 +10,12 @@ use types::{Collation, SqlError, SqlState, Type, Value};
 
 use super::super::source::Needed;
 use super::{Interpreter, null_not_allowed};
+use crate::execute::firing::Firing;
 use crate::execute::routine::cache::{Code, Compiled};
 use crate::execute::routine::convert::{Typed, full_type};
 use crate::execute::routine::outcome::Outcome;
 use crate::execute::routine::source::{Source, numbered};
 use crate::execute::routine::{Variable, in_context};
-use crate::execute::trigger::Firing;
 use crate::{CommandTag, Failure};
 
 fn syntax_error(message: impl std::convert::Into<String>) -> Failure {

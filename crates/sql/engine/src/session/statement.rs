@@ -88,12 +88,12 @@ impl<'a> ClientStatement<'a> {
 
 impl Engine {
     /// Runs a client's statement in a speculation, which has no snapshot to take.
-    pub(crate) async fn speculate(
-        &self,
-        invocation: Invocation<'_>,
-        txn: &mut Speculation,
-        sink: &mut impl RowSink,
-    ) -> Result<CommandTag, Failure> {
+    pub(crate) fn speculate<'a>(
+        &'a self,
+        invocation: Invocation<'a>,
+        txn: &'a mut Speculation,
+        sink: &'a mut impl RowSink,
+    ) -> impl Future<Output = Result<CommandTag, Failure>> {
         let statement = ClientStatement {
             engine: self,
             invocation,
@@ -101,7 +101,7 @@ impl Engine {
             guess: None,
         };
         let mut runner = statement.into_runner();
-        (runner.run(Snapshot::Present, sink, ClientStatement::run_to_end)).await
+        async move { (runner.run(Snapshot::Present, sink, ClientStatement::run_to_end)).await }
     }
 }
 

@@ -56,7 +56,7 @@ impl Runnable for RoutineStatement<'_, '_> {
 
 impl<'a> Nest<'a> {
     /// Runs one statement. Of a CALL it only evaluates the arguments.
-    pub(super) async fn run(&mut self, source: Source<'_>) -> Result<Outcome, Failure> {
+    pub(super) async fn run(&mut self, mut source: Source<'_>) -> Result<Outcome, Failure> {
         let planned = match self.plan(source).await {
             Ok(planned) => planned,
             Err(failure) => Box::pin(self.plan_at_next_snapshot(failure, source)).await?,
@@ -64,7 +64,7 @@ impl<'a> Nest<'a> {
         if let Some(outcome) = expression::evaluate(&planned, source)? {
             return Ok(outcome);
         }
-        let mut outcome = Box::pin(self.run_in_full(planned, source)).await;
+        let mut outcome = Box::pin(self.run_in_full(planned, &mut source)).await;
         if let Err(failure) = &mut outcome {
             self.session_state.hide_unreadable(&mut failure.error);
         }
@@ -104,7 +104,7 @@ impl<'a> Nest<'a> {
     async fn run_in_full(
         &mut self,
         planned: Rc<Planned>,
-        mut source: Source<'_>,
+        source: &mut Source<'_>,
     ) -> Result<Outcome, Failure> {
         self.just_opened = None;
         self.refuse_if_out_of_place(&planned, source.statement)?;
@@ -131,12 +131,12 @@ impl<'a> Nest<'a> {
         }
         let first_plan = Some((planned, epoch));
         if source.needed == Needed::AfterStart && !is_confined {
-            return Box::pin(self.admit_only(&source, first_plan, snapshot)).await;
+            return Box::pin(self.admit_only(source, first_plan, snapshot)).await;
         }
         if let Some(definition) = source.statement.and_then(create_as::definition_in) {
-            Box::pin(self.runner(&source, None).advance_snapshot()).await?;
+            Box::pin(self.runner(source, None).advance_snapshot()).await?;
             snapshot = Snapshot::Present;
-            if let Some(outcome) = Box::pin(self.create_table_as(definition, source)).await? {
+            if let Some(outcome) = Box::pin(self.create_table_as(definition, *source)).await? {
                 return Ok(outcome);
             }
         }
@@ -145,7 +145,7 @@ impl<'a> Nest<'a> {
                              _: &mut Holdback<'_, Nowhere>| {
             it.nest.execute(admitted, it.source).await
         };
-        let mut runner = self.runner(&source, first_plan);
+        let mut runner = self.runner(source, first_plan);
         runner.run(snapshot, &mut Nowhere, execute).await
     }
 

@@ -19,7 +19,7 @@ A writer failed after waiting for an `ADD COLUMN` that rewrote its table. Postgr
 
 It is the same read refresh as before, so no step of the protocol is new. A writer whose table has been rewritten tries that refresh too.
 
-**What is left.** A statement that has changed a row already, a cursor, a statement inside a function, and a transaction whose reads take over 16 KiB to list.
+**What is left.** A statement that has changed a row already, a cursor, a statement inside a function (one in a procedure is [now retried](../statement-runner.md)), and a transaction whose reads take over 16 KiB to list.
 Also one that reads a table during a rewrite or another's `LOCK`, and then writes. A named level still gets `40001` beside a rewrite, where PostgreSQL shows it an empty table.
 
 **Test.** The last four of `testing/sim/tests/waits/default_level.rs`, with the planted `forget-earlier-statements-reads`. What is left is `./dev known-bugs needless_conflicts`.

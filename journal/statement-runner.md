@@ -49,19 +49,20 @@ Bytes of each boxed future, by `size_of_val` in the simulator's debug build:
 
 | future | before | first try | one await | and the savings below |
 |---|---|---|---|---|
-| a client's statement, default level | 5,304 | 6,816 | 5,224 | SIZE_RUNNER |
+| a client's statement, default level | 5,304 | 6,816 | 5,224 | 5,072 |
 | the same at READ COMMITTED; early | 6,664; 6,360 | the same future | | |
-| speculative | 5,224 | 6,984 | 5,392 | SIZE_SPEC |
-| a routine's | 5,768 | 8,000 | 6,000 | SIZE_ROUTINE |
-| `Session::execute`, around a client's | 1,944 | 1,960 | 1,960 | SIZE_SESSION |
+| speculative | 5,224 | 6,984 | 5,392 | 5,176 |
+| a routine's | 5,768 | 8,000 | 6,000 | 5,720 |
+| `Session::execute`, around a client's | 1,944 | 1,960 | 1,960 | 1,960 |
 
 My first guess at the extra 1,500 bytes was a temporary in a `match`, and moving it gained nothing. The cause was awaiting the pinned run in two places, with and without a tracker.
 The compiler lets locals share space only if each is alive at just one await. Awaiting it once, in a helper, saved 1,430.
 
-The other savings, each by itself: boxing what few statements keep in `Run`, 160 (that is in the third column already); giving a query's stream a function of its own, 150; not storing arguments twice, SIZE_ARGS.
+The other savings, each by itself: boxing what few statements keep in `Run`, 160 (that is in the third column already); giving a query's stream a function of its own, 150; not storing arguments twice, 64 for a speculative statement and 128 for a routine's.
 
 The way back is one box, made only if the statement can be retried. It replaces the `Attempt` and an inner boxed future, so a client's statement makes no more allocations than it did.
-A statement with a common table or a system relation makes one more, for what left `Run`. A procedure's statement that can now be retried pays for that as a client's does.
+One that is recursive, reads a system relation or calls `ledgerline.now()` makes one more, for what left `Run`.
+So did any with `WITH`, until I put the map of its tables back after the last measurement, which adds about 40 bytes to the first four rows. A procedure's statement that can now be retried pays for that as a client's does.
 
 `costs.rs` could not confirm this. Its count for a transfer sent a statement at a time was 312 before, and 351, 335 and 318 after, on three different bases. It follows the frames for each transfer (2.99, 3.32, 3.39, 2.92), which any change of timing moves.
 

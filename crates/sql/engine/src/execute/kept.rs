@@ -38,6 +38,8 @@ impl Spools {
 pub struct Kept {
     /// Of the subqueries that are not correlated, or not with the query directly around them.
     answers: Shared<usize, OnceCell<Rc<Answer>>>,
+    /// By common table.
+    spools: RefCell<HashMap<usize, Spools>>,
     /// By the identity of the node.
     probed: Shared<usize, Probed>,
     pub catalog_reads: super::catalog_reads::CatalogReads,
@@ -60,8 +62,6 @@ pub struct Kept {
 /// What few statements need. It is boxed, since a [`Kept`] is part of every statement's future.
 #[derive(Default)]
 struct Seldom {
-    /// By common table.
-    spools: RefCell<HashMap<usize, Spools>>,
     /// The working tables of recursive queries. A slot names one by its place.
     rounds: RefCell<Vec<Weak<Vec<Row>>>>,
     /// The rows of system relations, by OID.
@@ -90,25 +90,19 @@ impl Kept {
     /// Has subqueries and common tables evaluated afresh.
     pub fn forget_results(&self) {
         self.answers.take();
-        self.seldom.get().inspect(|it| drop(it.spools.take()));
+        self.spools.take();
         self.probed.take();
     }
 
     pub fn spool(&self, common_table: usize, arguments: &[Value]) -> Rc<Mutex<Spool>> {
         let key = types::row::encode(arguments);
-        (self
-            .seldom()
-            .spools
-            .borrow_mut()
-            .entry(common_table)
-            .or_default())
-        .get(key)
+        (self.spools.borrow_mut().entry(common_table).or_default()).get(key)
     }
 
     /// Lets go of the spools of this table that have not been asked for lately. A reader that came
     /// back to one would run its query again, so that must have no effects.
     pub fn forget_old_spools(&self, common_table: usize) {
-        if let Some(spools) = self.seldom().spools.borrow_mut().get_mut(&common_table)
+        if let Some(spools) = self.spools.borrow_mut().get_mut(&common_table)
             && spools.young.len() >= SPOOLS_IN_A_GENERATION
         {
             spools.old.retain(|_, spool| Rc::strong_count(spool) > 1);

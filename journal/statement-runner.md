@@ -95,5 +95,5 @@ Lifting literals had a lexer of its own, and now uses the parser's. Time to go t
 
 ## Import cycles
 
-The engine had seven cycles between files. In six, two files shared a type that lived in one of them, and it got a file of its own. The seventh is between speculation and its reasons for leaving the fast path.
+The engine had seven cycles between files. In six, two files shared a type that lived in one of them, and it got a file of its own. In the seventh, a file matched on another's enum, and now asks it.
 Folders still depend on each other where the work is recursive: a statement calls a routine, which runs a statement, and both are undone by `session/restore.rs`.

@@ -6,7 +6,6 @@ use std::rc::Rc;
 use coordinator::{Isolation, WriteSetError};
 use planner::Plan;
 
-use super::speculation::SpeculationState;
 use super::{Block, Lookahead, Session};
 use crate::Prepared;
 use crate::route::{self, Circumstances, Route, Standing};
@@ -50,9 +49,9 @@ impl Session {
         });
         let plan = plan.flatten();
         let choice = route::choose(plan.as_ref().map(|it| &it.fitness), &circumstances);
-        let is_to_blame = match (&self.speculation_state, &plan) {
+        let is_to_blame = match &plan {
             // A query by itself has no commit to hasten.
-            (SpeculationState::Open, Some(plan)) => {
+            Some(plan) if self.speculation_state.is_untried() => {
                 plan.is_blind || !plan.written.is_empty() || !circumstances.is_alone
             }
             _ => circumstances.standing == Standing::Gathering,

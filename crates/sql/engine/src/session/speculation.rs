@@ -71,6 +71,11 @@ pub struct Answer {
 }
 
 impl SpeculationState {
+    /// Whether no statement of the transaction has touched data, in this run or an earlier one.
+    pub fn is_untried(&self) -> bool {
+        matches!(self, Self::Open)
+    }
+
     pub fn is_provisional(&self) -> bool {
         matches!(self, Self::Speculating(_) | Self::Lost { .. })
     }

@@ -73,6 +73,9 @@ Before this, a transaction that only read never moved its snapshot. Moving it op
 - The design had a stale read made at the fence, and then again at the snapshot. That is so only on the second path. The third reads in the other order, which is cheaper, and must instead read again if the snapshot has moved under it.
 - A row that is shown to be the newest need not have been the same at the fence. Another read of the statement could move the snapshot there without having checked it. So that path gives way once a move has begun.
 - About twenty stories used `BEGIN; SELECT 1` to hold an old snapshot. Having read nothing, such a transaction now moves freely. They name REPEATABLE READ, and so do those that still passed, which would have stopped testing old versions.
+- The new rule hid two older planted bugs. With no lock fence at all, 512 seeds found nothing, since a teller that summed an old snapshot was now stale, and never withdrew. The workload now checks each read behind a lock directly.
+  `forget-earlier-statements-reads` now needs a commit during the statement, which its story stages.
+- The workload first wrote `id = 2 * 0`, which the checker took for row 2, so it found no cause for a right `40001`.
 - A story expected an audit to go on for seconds without any oracle. It cannot, and could not before: its privileges must be confirmed again.
 
 ## What stays silent

@@ -56,6 +56,9 @@ The share that gets `40001`, with one seed. The table has 10,000 rows, and the s
 | the same | 32 | 960 | 10.1% | 19.6% |
 | new-order, 2 warehouses | 8 | 800 | none | none |
 
+Sysbench itself agrees, on real processes with 4 threads and two tables of 10,000 rows. Its default distribution sends most accesses to a hundredth of the rows. For 600 commits it then retried 43 times on 0.4.1,
+and 120 times now. With `--rand-type=uniform` it retried on neither. That is one run each, of a release build and an unoptimised one, so it says nothing of speed.
+
 So a mix of range reads and writes fails two to five times as often. A transaction goes stale only if an earlier read *and* a later one have both changed. READ COMMITTED has neither cost.
 
 ## Keeping audits safe

@@ -15,7 +15,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::Instant;
 
 use self::caller::{Callers, Processes};
@@ -26,6 +26,8 @@ const BUFFER_BYTES: usize = 64 << 10;
 const MAX_IN_FLIGHT: usize = 4096;
 /// How late the runtime's timers fire on average. They count whole milliseconds.
 const TIMER_LATENESS: Duration = Duration::from_millis(1);
+/// How often the relay looks whether a node that it refuses for has come back.
+const REVIVAL_POLL: Duration = Duration::from_millis(20);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
 /// Some nodes, set apart from all else. The default sets none apart.
@@ -57,6 +59,9 @@ struct Shared {
     cut: watch::Sender<Cut>,
     callers: Callers,
     round_trip: Box<RoundTrip>,
+    /// Whether a dead node's address refuses connections, as its machine would. Otherwise each is accepted and
+    /// closed, which followers do not take as evidence of a crash, so they wait for the election timeout.
+    refuses_for_the_dead: bool,
 }
 
 /// Says what distance adds to the round trip between two nodes, given their names.
@@ -67,12 +72,14 @@ impl Network {
     pub fn of(current: impl Fn() -> Cluster + Clone + Send + Sync + 'static) -> io::Result<Self> {
         let same = current.clone();
         Self::new(
+            !current().regions().names().is_empty(),
             move || current().processes(),
             move |one, other| same().round_trip(one, other),
         )
     }
 
     fn new(
+        refuses_for_the_dead: bool,
         processes: impl Fn() -> Processes + Send + 'static,
         round_trip: impl Fn(&str, &str) -> Duration + Send + Sync + 'static,
     ) -> io::Result<Self> {
@@ -82,6 +89,7 @@ impl Network {
                 cut: watch::Sender::default(),
                 callers: Callers::among(processes),
                 round_trip: Box::new(round_trip),
+                refuses_for_the_dead,
             }),
         })
     }
@@ -103,7 +111,7 @@ impl Network {
         let accept = self.shared.clone().accept(
             listener,
             name.into(),
-            back.parse().map_err(io::Error::other)?,
+            [bound, back.parse().map_err(io::Error::other)?],
         );
         self.runtime.spawn(accept);
         Ok(bound)
@@ -120,13 +128,26 @@ impl Network {
 }
 
 impl Shared {
-    async fn accept(self: Arc<Self>, listener: TcpListener, callee: Arc<str>, back: SocketAddr) {
+    async fn accept(
+        self: Arc<Self>,
+        mut listener: TcpListener,
+        callee: Arc<str>,
+        [front, back]: [SocketAddr; 2],
+    ) {
+        let mut died = Arc::new(Notify::new());
         loop {
-            match listener.accept().await {
-                Ok((front, _)) => {
-                    drop(tokio::spawn(self.clone().join(front, callee.clone(), back)))
+            tokio::select! {
+                accepted = listener.accept() => match accepted {
+                    Ok((stream, _)) => {
+                        let (callee, died) = (callee.clone(), died.clone());
+                        tokio::spawn(self.clone().join(stream, callee, back, died));
+                    }
+                    Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
+                },
+                () = died.notified(), if self.refuses_for_the_dead => {
+                    drop(listener);
+                    (listener, died) = (listen_once_revived(front, back).await, Arc::default());
                 }
-                Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
             }
         }
     }
@@ -136,8 +157,11 @@ impl Shared {
         mut front: TcpStream,
         callee: Arc<str>,
         back: SocketAddr,
+        died: Arc<Notify>,
     ) -> io::Result<()> {
-        let mut back = TcpStream::connect(back).await?;
+        let mut back = TcpStream::connect(back)
+            .await
+            .inspect_err(|_| died.notify_one())?;
         front.set_nodelay(true)?;
         back.set_nodelay(true)?;
         let (from, to) = (front.peer_addr()?, front.local_addr()?);
@@ -210,6 +234,17 @@ impl Shared {
     }
 }
 
+async fn listen_once_revived(front: SocketAddr, back: SocketAddr) -> TcpListener {
+    loop {
+        tokio::time::sleep(REVIVAL_POLL).await;
+        if TcpStream::connect(back).await.is_ok()
+            && let Ok(listener) = TcpListener::bind(front).await
+        {
+            return listener;
+        }
+    }
+}
+
 impl Cut {
     pub fn around(nodes: &[String], direction: Direction) -> Self {
         Self {
@@ -239,7 +274,7 @@ mod tests {
 
     fn network(round_trip: Duration) -> Network {
         let processes = || vec![("caller".into(), std::process::id())];
-        Network::new(processes, move |_, _| round_trip).unwrap()
+        Network::new(true, processes, move |_, _| round_trip).unwrap()
     }
 
     /// A connection from the node "caller" to another node, through its relay.

@@ -118,6 +118,7 @@ impl Client {
     fn shape_links(&self) {
         let (map, links) = (self.map(), &self.0.links);
         links.set_data_nodes(map.active(Role::Data).count());
+        links.set_stretched(!map.regions().is_empty());
         links.set_usual_relays(map.usual_relays(self.0.id, self.0.direct_peers.get()));
     }
 

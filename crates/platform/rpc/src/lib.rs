@@ -10,6 +10,7 @@
 //! In a large cluster a coordinator's links also have *usual* relays, so that it has few peers.
 
 mod any_release;
+pub mod crossing;
 mod detour;
 mod dialer;
 mod frame;

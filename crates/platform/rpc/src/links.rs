@@ -1,5 +1,6 @@
 //! A node's links to its peers, made when first needed.
 
+use std::cell::Cell;
 use std::io;
 use std::rc::Rc;
 use std::time::Duration;
@@ -27,6 +28,8 @@ struct State {
     /// A data node's core makes its connections through this.
     uplink: Option<Uplink>,
     pacer: Rc<Pacer>,
+    /// Whether the cluster is stretched over regions, so that every commit crosses between two.
+    is_stretched: Cell<bool>,
     links: SharedCell<HashMap<(Address, Lane), Link>>,
     relays: SharedCell<Box<Relays>>,
     usual_relays: SharedCell<HashMap<Address, Address>>,
@@ -65,6 +68,7 @@ impl Links {
             },
             uplink,
             pacer: Rc::default(),
+            is_stretched: Cell::default(),
             links: SharedCell::default(),
             usual_relays: SharedCell::default(),
             relays: SharedCell::new(Box::new(|_| Vec::new())),
@@ -101,6 +105,15 @@ impl Links {
 
     pub fn set_data_nodes(&self, count: usize) {
         self.0.pacer.set_data_nodes(count);
+    }
+
+    pub fn set_stretched(&self, is_stretched: bool) {
+        self.0.is_stretched.set(is_stretched);
+    }
+
+    /// Whether the cluster is stretched over regions.
+    pub fn is_stretched(&self) -> bool {
+        self.0.is_stretched.get()
     }
 
     /// Notes a timestamp that has just come from the oracle, by whose clock rounds begin.

@@ -60,6 +60,11 @@ pub struct Shared {
 }
 
 impl Coordinator {
+    /// See [`oracle::Client::crossing_time`].
+    pub fn crossing_time(&self) -> std::time::Duration {
+        self.0.oracle.crossing_time()
+    }
+
     pub fn new(host: &Host, oracle: oracle::Client, router: Router) -> Self {
         router.introduce_primaries_of(oracle.clone());
         let shared = Rc::new(Shared {

@@ -123,8 +123,13 @@ impl Group {
 
     pub(super) fn take_resignation(&mut self, term: Term) {
         if term == self.term() && self.raft.state == StateRole::Follower {
+            let is_distant = (self.leader()).is_some_and(|it| self.context.commons.is_distant(it));
             self.raft.leader_id = INVALID_ID;
             self.hurry();
+            // An election across regions takes long enough without each waiting for its turn.
+            if is_distant {
+                self.stand_early();
+            }
         }
     }
 

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use base::{NodeId, Term};
+use base::{Host, Instant, NodeId, Term};
 use raft::{INVALID_ID, Progress, StateRole, eraftpb};
+use rpc::crossing;
 
 use super::catch_up::{CatchUpQueue, Chase};
 use super::confirm::Rounds;
@@ -33,6 +34,17 @@ pub struct LeaderState {
     pub proposals: VecDeque<(u64, Outcome)>,
     pub rounds: Rounds,
     pub handover: Handover,
+    /// Present if a follower was in another region at the last tick.
+    pace: Option<Pace>,
+}
+
+/// Spaces out the entries of a group whose every commit [crosses](crossing) between regions.
+#[derive(Default)]
+struct Pace {
+    /// From when the next entry need not wait for earlier ones.
+    next_entry_at: Instant,
+    /// The latest time for which the group has asked to be given a turn.
+    alarm: Instant,
 }
 
 /// What the leader knows of one boot of a follower, beyond `raft`'s progress.
@@ -55,9 +67,11 @@ impl LeaderState {
     /// costs four packets and three syncs, whatever it holds. So a busy group saves by waiting,
     /// while a quiet one would only add a round to its proposals' latency. But where packets are dear,
     /// they slow every round by more than that.
-    fn is_gathering(&self, unapplied_bytes: usize, are_packets_dear: bool) -> bool {
+    fn is_gathering(&self, unapplied_bytes: usize, are_packets_dear: bool, host: &Host) -> bool {
+        let is_due = |pace: &Pace| host.now() >= pace.next_entry_at;
         let can_grow = !self.leadership.has_full_draft() && !self.handover.is_under_way();
         let most_in_flight = match unapplied_bytes {
+            _ if self.pace.as_ref().is_some_and(is_due) => crossing::MAX_IN_FLIGHT,
             _ if are_packets_dear => 1,
             ..BUSY_BYTES => MAX_ENTRIES_IN_FLIGHT,
             _ if self.leadership.next_draft_bytes() >= BUSY_BYTES => MAX_ENTRIES_IN_FLIGHT,
@@ -116,6 +130,7 @@ impl Group {
                 proposals: VecDeque::new(),
                 rounds: Rounds::default(),
                 handover: Handover::default(),
+                pace: None,
             });
             self.match_followers_to_members();
             if self.configuration.number == 0 {
@@ -164,6 +179,9 @@ impl Group {
                 }
             }
         }
+        let is_distant = |node: &NodeId| self.context.commons.is_distant(*node);
+        let is_stretched = leader_state.followers.keys().any(is_distant);
+        leader_state.pace = is_stretched.then(|| leader_state.pace.take().unwrap_or_default());
         let is_heard = |node| {
             !leader_state
                 .followers
@@ -203,8 +221,31 @@ impl Group {
             let index = self.raft.raft_log.last_index();
             (draft.outcome).set_position(Position::new(self.raft.term, index));
             leader_state.proposals.push_back((index, draft.outcome));
+            if let Some(pace) = &mut leader_state.pace {
+                let spacing = crossing::spacing(leader_state.proposals.len());
+                let round = self.context.links.round().unwrap_or_default();
+                pace.next_entry_at = self.context.host.now() + spacing.max(round);
+            }
             self.raft.bcast_append();
             self.follow_raft();
+        }
+        self.set_alarm_for_next_entry();
+    }
+
+    /// Gives the group a turn when the commands that it is gathering are due, since no reply may come for long.
+    fn set_alarm_for_next_entry(&mut self) {
+        if let Some(leader_state) = &mut self.leader_state
+            && let Some(pace) = &mut leader_state.pace
+            && leader_state.leadership.has_drafts()
+            && pace.alarm < pace.next_entry_at
+        {
+            pace.alarm = pace.next_entry_at;
+            let (host, agenda, id) = (&self.context.host, self.context.agenda.clone(), self.id);
+            let alarm = host.sleep_until(pace.alarm);
+            host.spawn(async move {
+                alarm.await;
+                agenda.add(id);
+            });
         }
     }
 
@@ -271,7 +312,8 @@ impl Group {
             return 0;
         };
         let unapplied = self.log().bytes_after(applied.index);
-        if leader_state.is_gathering(unapplied, self.context.links.round().is_some()) {
+        let are_packets_dear = self.context.links.round().is_some();
+        if leader_state.is_gathering(unapplied, are_packets_dear, &self.context.host) {
             return 0;
         }
         (self.context.settings.max_unapplied_bytes).saturating_sub(unapplied)

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use base::{Host, Instant, SharedCell, Signal};
 use futures_lite::future::or;
-use rpc::Links;
+use rpc::{Links, crossing};
 
 use crate::Unavailable;
 
@@ -18,7 +18,7 @@ const BATCHES_IN_A_ROUND: u32 = 4;
 
 /// The calls that have gathered, as one request.
 pub trait Gathered: Default + 'static {
-    /// With this many batches on their way, the next goes on gathering.
+    /// With this many batches on their way, the next goes on gathering. More may [cross](crossing) between regions.
     const MAX_IN_FLIGHT: usize;
     type Reply;
 }
@@ -77,12 +77,19 @@ impl<G: Gathered> Batches<G> {
         send: impl AsyncFnOnce(G) -> Result<G::Reply, Unavailable>,
     ) {
         let spacing = self.links.round().unwrap_or_default() / BATCHES_IN_A_ROUND;
-        let due = self.last_sent.get() + spacing.max(MIN_SPACING);
+        let (least_spacing, max_in_flight) = match self.links.is_stretched() {
+            true => (
+                crossing::spacing(self.in_flight.get()),
+                crossing::MAX_IN_FLIGHT,
+            ),
+            false => (MIN_SPACING, G::MAX_IN_FLIGHT),
+        };
+        let due = self.last_sent.get() + spacing.max(least_spacing);
         if self.in_flight.get() > 0 && host.now() < due {
             let all_landed = self.landed.wait_until(|| self.in_flight.get() == 0);
             or(all_landed, host.sleep_until(due)).await;
         }
-        let has_room = || self.in_flight.get() < G::MAX_IN_FLIGHT;
+        let has_room = || self.in_flight.get() < max_in_flight;
         self.landed.wait_until(has_room).await;
         self.in_flight.update(|count| count + 1);
         self.last_sent.set(host.now());

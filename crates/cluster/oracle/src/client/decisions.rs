@@ -15,6 +15,7 @@ use multiraft::Position;
 use rpc::{CallError, Link};
 
 use super::batches::{Batch, Gathered};
+use super::regions::first_of;
 use super::{CALL_TIMEOUT, Client, State};
 use crate::format::MAX_ITEM_BYTES;
 use crate::protocol::{
@@ -291,9 +292,7 @@ impl State {
         };
         let progress_at = |oracle: &Link| oracle.call(&AwaitReceipt(receipt), CALL_TIMEOUT);
         let committed = progress_at(primary);
-        let synced = self
-            .standby_beside(primary, turn)
-            .map(|it| progress_at(&it));
+        let synced = Vec::from_iter(self.standbys_beside(primary, turn).iter().map(progress_at));
         let decided = match decided.await? {
             Ok(decided) => decided,
             elsewhere => return Ok(elsewhere),
@@ -305,13 +304,16 @@ impl State {
             return Ok(Ok(decided));
         };
         let by_standby = async {
-            if let Some(synced) = synced
-                && let Ok(Progress::Synced(witness)) = synced.await
-                && claim.commits(entry, witness)
-            {
-                return Ok(true);
+            let witnessed = synced
+                .into_iter()
+                .map(async |progress| match progress.await {
+                    Ok(Progress::Synced(witness)) => claim.commits(entry, witness).then_some(()),
+                    _ => None,
+                });
+            match first_of(witnessed).await {
+                Some(()) => Ok(true),
+                None => pending().await,
             }
-            pending().await
         };
         let by_primary = async {
             let progress = committed.await;

@@ -7,6 +7,7 @@
 mod batches;
 mod continuity;
 mod decisions;
+mod regions;
 mod spares;
 
 use std::cell::{Cell, OnceCell};
@@ -21,6 +22,7 @@ use rpc::{CallError, Link, Links};
 use self::batches::{Batches, Gathered};
 pub use self::continuity::Continuation;
 use self::decisions::Appends;
+use self::regions::{DISTANT_GRACE, first_of};
 pub use self::spares::SPARE_LIFE;
 use self::spares::Spares;
 use crate::lineage::{LatestTerm, PrimaryId, TermId};
@@ -69,6 +71,8 @@ struct State {
     latest_term: OnceCell<LatestTerm>,
     /// The primary that gave the last timestamps.
     issuer: Cell<Option<PrimaryId>>,
+    /// See [`Client::crossing_time`].
+    crossing_time: Cell<Duration>,
 }
 
 /// How many timestamps a batch asks for. The reply is the first.
@@ -98,6 +102,7 @@ impl Client {
             position: Cell::default(),
             latest_term: OnceCell::new(),
             issuer: Cell::default(),
+            crossing_time: Cell::default(),
         }))
     }
 
@@ -250,10 +255,12 @@ impl State {
             self.standby.set(turn + 1);
             primary.call(&confirmed, CALL_TIMEOUT).await
         };
-        let Some(standby) = self.standby_beside(primary, turn) else {
+        let standbys = self.standbys_beside(primary, turn);
+        if standbys.is_empty() {
             return do_without().await;
-        };
-        let confirmation = standby.call(&Second, CALL_TIMEOUT);
+        }
+        let confirmations =
+            Vec::from_iter(standbys.iter().map(|it| it.call(&Second, CALL_TIMEOUT)));
         let request = UnconfirmedTimestamps { count, seen };
         let (first, claim) = match primary.call(&request, CALL_TIMEOUT).await? {
             Ok((first, _)) if base::planted!("trust-unconfirmed-oracle-batch") => {
@@ -263,23 +270,36 @@ impl State {
             Err(elsewhere) => return Ok(Err(elsewhere)),
         };
         let seconded = async {
-            match confirmation.await {
-                Ok(Some(confirmation)) if claim.is_seconded_by(confirmation) => Ok(Ok(first)),
-                _ => do_without().await,
+            let seconds = confirmations.into_iter().map(async |confirmation| {
+                claim
+                    .is_seconded_by(confirmation.await.ok()??)
+                    .then_some(())
+            });
+            match first_of(seconds).await {
+                Some(()) => Ok(Ok(first)),
+                None => do_without().await,
             }
         };
         let hedged = async {
-            self.host.sleep(STANDBY_GRACE).await;
+            let grace = match self.links.is_stretched() {
+                true => DISTANT_GRACE,
+                false => STANDBY_GRACE,
+            };
+            self.host.sleep(grace).await;
             do_without().await
         };
         or(seconded, hedged).await
     }
 
-    fn standby_beside(&self, primary: &Link, turn: usize) -> Option<Link> {
+    /// The standby whose `turn` it is, or all of them if they are in different regions.
+    fn standbys_beside(&self, primary: &Link, turn: usize) -> Vec<Link> {
         let oracles = self.oracles.borrow();
         let mut others = (oracles.iter()).filter(|it| it.address() != primary.address());
-        let place = turn.checked_rem(others.clone().count())?;
-        others.nth(place).cloned()
+        if self.links.is_stretched() {
+            return others.cloned().collect();
+        }
+        let place = turn.checked_rem(others.clone().count());
+        Vec::from_iter(place.and_then(|it| others.nth(it)).cloned())
     }
 
     /// Returns the primary's answer, and its generation.
@@ -293,14 +313,15 @@ impl State {
             self.lost_since.update(|since| since.or(Some(began)));
             let asked = self.primary.borrow().clone();
             let latest = self.links.generation();
-            let generation = latest.get();
-            let hint = match ask(&asked).await {
+            let (generation, asked_at) = (latest.get(), self.host.now());
+            let hint = match self.unless_succeeded(&asked, ask(&asked)).await {
                 Ok(Ok(_) | Err(Refusal::Undone))
                     if !self.is_heeded(&asked) || generation < latest.get() =>
                 {
                     None
                 }
                 Ok(Ok(answer)) => {
+                    self.note_answer_time(self.host.now() - asked_at);
                     self.primary.replace(asked);
                     self.lost_since.set(None);
                     return Ok((answer, generation));

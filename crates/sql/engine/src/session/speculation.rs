@@ -30,6 +30,8 @@ const MAX_BLIND_RETRIES: u32 = 3;
 pub(super) const MAX_BACKDATING_RETRIES: u32 = 2;
 /// The longest that it waits before such a try.
 const MAX_PAUSE: Duration = Duration::from_millis(100);
+/// Across regions it may wait for this many crossings more. The wait itself takes three.
+const PAUSE_CROSSINGS: u32 = 4;
 
 /// How the present transaction is being run.
 #[derive(Default)]
@@ -339,7 +341,10 @@ pub(super) async fn make_ready_to_draw_again(
         coordinator.now().await
     };
     let (now, giving_back) = (
-        host.timeout(MAX_PAUSE, now),
+        host.timeout(
+            MAX_PAUSE + PAUSE_CROSSINGS * coordinator.crossing_time(),
+            now,
+        ),
         own.take().keep_none(host, coordinator),
     );
     let (Ok(Ok(now)), ()) = zip(now, giving_back).await else {

@@ -213,7 +213,7 @@ impl PendingCommits {
                     let slots = pending.shares[part].route.slots;
                     shared
                         .waves
-                        .note_refusal(write_set, slots, shared.host.now());
+                        .note_refusal(write_set, slots, shared.host.now(), &shared.oracle);
                 }
                 pending.queued.answer(Err(error));
             }

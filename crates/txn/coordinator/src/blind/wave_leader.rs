@@ -1,7 +1,7 @@
 //! Leads [waves](super::waves): has a proxy lock the crowded rows, draw for the members, and lend them its promise.
 
 use super::AddedRows;
-use super::waves::{CROWD_TIME, Member, Wave};
+use super::waves::{CROSSINGS, Member, Wave, crowd_time};
 use crate::commit::Committing;
 use crate::commit_driver::drive;
 use crate::draws::Job;
@@ -18,6 +18,8 @@ const MAX_MEMBERS: usize = 128;
 /// How long a proxy waits for its locks. It must outlast a queue of ordinary transactions, since its
 /// members would otherwise join that queue, and keep it long for ever.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(8);
+/// Across regions, each in that queue holds the row for several crossings, so a proxy waits for this many more.
+const LOCK_CROSSINGS: u32 = CROSSINGS * MAX_MEMBERS as u32;
 /// How often it looks meanwhile whether any member is left.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// How long it then waits for its members.
@@ -53,7 +55,8 @@ impl Coordinator {
         let (host, waves) = (&self.0.host, &self.0.waves);
         while !waves.waiting.borrow()[&rows].is_empty() {
             let locking = or(self.lock_for_a_wave(&rows), self.deserted(&rows));
-            let proxy = host.timeout(LOCK_TIMEOUT, locking).await;
+            let timeout = LOCK_TIMEOUT + LOCK_CROSSINGS * self.crossing_time();
+            let proxy = host.timeout(timeout, locking).await;
             let waiting = &mut *waves.waiting.borrow_mut();
             let waiting = waiting.get_mut(&rows).expect("only this task removes them");
             let members = Vec::from_iter(waiting.drain(..waiting.len().min(MAX_MEMBERS)));
@@ -67,7 +70,7 @@ impl Coordinator {
                 continue;
             };
             if members.len() > 1 {
-                let until = host.now() + CROWD_TIME;
+                let until = host.now() + crowd_time(&self.0.oracle);
                 (waves.crowded.borrow_mut()).extend(rows.iter().map(|row| (row.clone(), until)));
             }
             host.spawn(self.clone().run_wave(proxy, members));
@@ -125,13 +128,13 @@ impl Coordinator {
         running.borrow_mut().insert(id, wave.clone());
         host.spawn(self.clone().draw_for(jobs, Some(id)));
         let mut proxy = Committing::new(&proxy, Commit::of_proxy(id));
-        let preparing = host.timeout(MEMBER_TIMEOUT, proxy.prepare());
+        let timeout = MEMBER_TIMEOUT + CROSSINGS * self.crossing_time();
+        let preparing = host.timeout(timeout, proxy.prepare());
         let gathering = wave.until_none_is(|it| matches!(it, Member::Expected));
-        let (action, _some_are_late) =
-            zip(preparing, host.timeout(MEMBER_TIMEOUT, gathering)).await;
+        let (action, _some_are_late) = zip(preparing, host.timeout(timeout, gathering)).await;
         wave.proceed(matches!(action, Ok(Ok(Action::Lend))).then(|| proxy.commit.loan()));
         let deciding = wave.until_none_is(|it| matches!(it, Member::Deciding));
-        let _or_they_are_aborted = host.timeout(MEMBER_TIMEOUT, deciding).await;
+        let _or_they_are_aborted = host.timeout(timeout, deciding).await;
         running.borrow_mut().remove(&id);
         let action = proxy.commit.step(Event::GaveUp);
         drive(&self.0.oracle, &mut proxy, action).await;

@@ -28,7 +28,10 @@ use crate::draws::Job;
 /// or one has been refused twice. A crowd that has left the fast path makes few refusals.
 const CROWD: u32 = 4;
 /// It stays so for this long after a wave with several members.
-pub(super) const CROWD_TIME: Duration = Duration::from_millis(200);
+const CROWD_TIME: Duration = Duration::from_millis(200);
+/// Across regions, that and the wait for members are longer by this many [crossings](oracle::Client::crossing_time).
+/// A wave makes four: to lock, to draw, to prepare and to decide.
+pub(crate) const CROSSINGS: u32 = 4;
 const MAX_COUNTED: usize = 1024;
 /// Those of one commit queue.
 #[derive(Default)]
@@ -57,9 +60,20 @@ pub(super) enum Member {
     Gone,
 }
 
+pub(crate) fn crowd_time(oracle: &oracle::Client) -> Duration {
+    CROWD_TIME + CROSSINGS * oracle.crossing_time()
+}
+
 impl Waves {
     /// Notes that the shard with `slots` would not backdate the locks of `write_set`.
-    pub fn note_refusal(&self, write_set: &WriteSet, slots: SlotRange, now: Instant) {
+    pub fn note_refusal(
+        &self,
+        write_set: &WriteSet,
+        slots: SlotRange,
+        now: Instant,
+        oracle: &oracle::Client,
+    ) {
+        let until = now + crowd_time(oracle);
         let (refusals, crowded) = (
             &mut *self.refusals.borrow_mut(),
             &mut *self.crowded.borrow_mut(),
@@ -67,17 +81,21 @@ impl Waves {
         if now >= self.counted_until.get() || refusals.len() >= MAX_COUNTED {
             refusals.clear();
             crowded.retain(|_, until| *until > now);
-            self.counted_until.set(now + CROWD_TIME);
+            self.counted_until.set(until);
         }
-        for row in write_set
-            .added_rows()
-            .into_iter()
-            .filter(|it| slots.contains(it.slot()))
-        {
+        let mut rows = write_set.added_rows();
+        rows.retain(|it| slots.contains(it.slot()));
+        // A row that is known to be crowded explains the refusal. If the others were blamed too, the
+        // transaction would get a wave to itself, which across regions holds the row for long.
+        let is_crowded = |row: &Key| crowded.get(row).is_some_and(|until| *until > now);
+        if !oracle.crossing_time().is_zero() && rows.iter().any(is_crowded) {
+            rows.retain(|it| is_crowded(it));
+        }
+        for row in rows {
             let count = refusals.entry(row.clone()).or_default();
             *count += 1;
             if *count >= CROWD || write_set.has_redrawn {
-                crowded.insert(row, now + CROWD_TIME);
+                crowded.insert(row, until);
             }
         }
     }

@@ -13,14 +13,16 @@ use placement::Health;
 use crate::cluster::{A_WHILE, Cluster, node, tell, tell_catching};
 use crate::last_copy::{add_to_every_row, count};
 
-const REGIONS: [&str; 3] = ["east", "central", "west"];
+pub const REGIONS: [&str; 3] = ["east", "central", "west"];
 /// East is not the first oracle's region, so that founding has something to move.
-const EAST: [&str; 3] = ["oracle-2", "data-1", "data-4"];
-const CENTRAL: [&str; 3] = ["oracle-3", "data-2", "data-5"];
-const WEST: [&str; 3] = ["oracle-1", "data-3", "data-6"];
+pub const EAST: [&str; 3] = ["oracle-2", "data-1", "data-4"];
+pub const CENTRAL: [&str; 3] = ["oracle-3", "data-2", "data-5"];
+pub const WEST: [&str; 3] = ["oracle-1", "data-3", "data-6"];
+/// From east to central, from east to west, and from central to west.
+pub const ROUND_TRIPS_MS: [u64; 3] = [10, 60, 60];
 const REPLACE_AFTER: Duration = Duration::from_secs(3);
 
-fn names(regions: &[&str]) -> Vec<String> {
+pub fn names(regions: &[&str]) -> Vec<String> {
     regions.iter().map(|it| it.to_string()).collect()
 }
 
@@ -31,7 +33,7 @@ fn region_of(name: &str) -> Option<&'static str> {
     place.map(|it| REGIONS[it])
 }
 
-fn config_in(cluster: &Cluster<'_>, name: &str, region: &str) -> node::Config {
+pub fn config_in(cluster: &Cluster<'_>, name: &str, region: &str) -> node::Config {
     let mut config = cluster.config(name);
     config.zone = Some(format!("{region}/{name}"));
     config.settings.placement.replace_after = REPLACE_AFTER;
@@ -44,37 +46,45 @@ fn start(cluster: &Cluster<'_>, nodes: &[&str]) {
     }
 }
 
-/// Central is 10 ms from east, and west 60 ms from both. Seeds take turns with three copies and five.
-async fn found(cluster: &Cluster<'_>) -> ClusterStatus {
-    for (near, far, ms) in [(EAST, CENTRAL, 10), (EAST, WEST, 60), (CENTRAL, WEST, 60)] {
-        for (one, other) in near
-            .into_iter()
-            .flat_map(|one| far.map(|other| (one, other)))
-        {
-            let (one, other) = (cluster.machine(one), cluster.machine(other));
-            (cluster.sim.network()).set_distance(&one, &other, Duration::from_millis(ms));
+pub fn set_distances(cluster: &Cluster<'_>, regions: [Vec<&str>; 3], round_trips_ms: [u64; 3]) {
+    for ((near, far), ms) in [(0, 1), (0, 2), (1, 2)].into_iter().zip(round_trips_ms) {
+        for one in &regions[near] {
+            for other in &regions[far] {
+                let (one, other) = (cluster.machine(one), cluster.machine(other));
+                (cluster.sim.network()).set_distance(&one, &other, Duration::from_millis(ms));
+            }
         }
     }
-    start(cluster, [EAST, CENTRAL, WEST].as_flattened());
+}
+
+async fn found(cluster: &Cluster<'_>) -> ClusterStatus {
     cluster.start(&["coordinator-1"]);
+    let status = found_apart(cluster, ROUND_TRIPS_MS).await;
+    let fill = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT id, 1 FROM generate_series(1, 20) id";
+    cluster.connect().await.query(fill).await.unwrap();
+    status
+}
+
+/// Seeds take turns with three copies and five.
+pub async fn found_apart(cluster: &Cluster<'_>, round_trips_ms: [u64; 3]) -> ClusterStatus {
+    set_distances(
+        cluster,
+        [EAST, CENTRAL, WEST].map(Vec::from),
+        round_trips_ms,
+    );
+    start(cluster, [EAST, CENTRAL, WEST].as_flattened());
     let options = InitOptions {
         data_nodes: Some(6),
         shards: Some(4),
         copies: [3, 5][cluster.sim.seed() as usize % 2],
         timeout: A_WHILE,
     };
-    let status = cluster
-        .admin()
-        .init_in(&names(&REGIONS), options)
-        .await
-        .unwrap();
-    let fill = "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t SELECT id, 1 FROM generate_series(1, 20) id";
-    cluster.connect().await.query(fill).await.unwrap();
-    status
+    let admin = cluster.admin();
+    admin.init_in(&names(&REGIONS), options).await.unwrap()
 }
 
 /// The regions that have the primary oracle or a shard's leader.
-fn leading(status: &ClusterStatus) -> Vec<&str> {
+pub fn leading(status: &ClusterStatus) -> Vec<&str> {
     let groups = status
         .shards
         .iter()

@@ -255,6 +255,8 @@ impl Saboteur {
     /// its role is struck first, and the second only once the survivors of the first can all vote.
     pub async fn disable_minority(&self) {
         self.mid_burst().await;
+        // A node may have restarted meanwhile, to drop a damaged store. It would be a second absentee.
+        self.cluster.caught_up().await;
         let mut roles = [
             Vec::from_iter(self.cluster.living_data_nodes().cloned()),
             Vec::from_iter(self.cluster.living_oracles().cloned()),

@@ -25,7 +25,9 @@ impl Recording {
                 .query("CREATE TABLE IF NOT EXISTS drill_locks (id bigint PRIMARY KEY)")
                 .await?;
             connection.query("DELETE FROM drill_locks").await?;
-            connection.query(&format!("BEGIN; {insert}")).await?;
+            // At the default level, reading its old snapshot again would keep it from committing its rows.
+            let begin = format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {insert}");
+            connection.query(&begin).await?;
             let [audit] = connection.query(AUDIT).await?.integers()?;
             Ok(Spanning { connection, audit })
         })

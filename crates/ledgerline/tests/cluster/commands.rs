@@ -48,6 +48,7 @@ async fn local_start_returns_when_every_coordinator_serves_and_status_describes_
         "sql_address": format!("127.0.0.1:{port}"),
         "http_address": cluster.nodes()[7].http_address().unwrap(),
         "primary": false,
+        "zone": null,
     });
     assert_eq!(nodes[7], last);
     let exports = printed(cluster.command("local env"));

@@ -67,12 +67,30 @@ sysbench oltp_read_write --tables=4 --table-size=100000 --threads=64 --time=8 --
 bench/tpcc/run -warehouses 4 -threads 16 -time 12s -isolation default
 ```
 
-INDEPENDENT_CHECKS
+## Independent checks
+
+These were made on `bebf7a00` and `8e752d70`, by models that wrote none of the code, on a busy machine. They found no new wrong answer, loss or torn read.
+They precede the pacing for regions.
+
+| what | result |
+|---|---|
+| 0.4.1's check of the promises, 700 s, at a load of 27 to 190 | Every safety verdict held, over 47 faults and 245,847 transactions. **It failed as a whole:** see below. |
+| Four rolling upgrades from the real 0.4.1, with going back, kills, freezes and 16 splits | 124,911 transfers and 867 audits, all right |
+| Stale reads, and locks outside the database | None of 1,260 schedules and about 4,400 commits acted on a stale read. The build before the fix did so 209 times. |
+| 1,233 mixes of protocol and transaction control, 3,750 texts for the lexer, and 1,356 statements for single evaluation, beside PostgreSQL | No new difference. Five that 0.4.1 has too: four are now in the known issues, and the fifth is that `1_0`, `0x1` and vertical tabs are accepted. |
+| The older cases of bugs | 176 of 184 pass. Six of the rest are known slow statements or refusals, one was interrupted, and one is the halt below. |
+| The older cases of defects | 20 of 22 pass. The two others miss a rate or a time, as 0.4.1 did beside them. |
+| Every script of the yardstick, and the demo | 13 of 13 runs, and 10 of 10 audits, exact |
+| A newcomer predicts routes from `route.rs` and its page | 14 of 16. A writing `WITH` and `random()` were missed. |
+| A newcomer follows the page on regions, under faults | No step failed, and no commit was lost. |
 
 ## Failures that are not traced
 
-Most of these ran at a load of 30 to 130 on 32 cores.
+Most of these ran at a load of 30 to 190 on 32 cores.
 
+- 0.4.1's check broke `answers` by its old rule for pipelines: one got 127 of 140 answers in 75 s, across five faults. It missed `in-time` and `deadlocks`, and in an aborted run `gentle`. 0.4.1 was not run beside it.
+- A data node halted once with `failed to spawn thread` (`EAGAIN`), at a load of 180. Its case passed when run again, on both releases.
+- A second drill of regions had a gap of 1.8 s, and 20 errors `72000` while a region was frozen or cut off.
 - `available` missed 2 of 14 single faults in the project's own check, with gaps of 0.56 s after a crash and 1.48 s after a freeze. `in-time` missed once.
 - One run of `tests/upgrade/run` stopped at `status`, on "an election is under way". Its logs were lost. The next run passed, and the script can now keep them.
 - After a region is killed, the drill counts a few transactions with no answer on a surviving coordinator.
@@ -82,7 +100,7 @@ Most of these ran at a load of 30 to 130 on 32 cores.
 ## Tests that were changed
 
 - The check's rule for pipelines now gives each transfer a deadline, and not the whole pipeline. [The trace](bugs/kx-long-pipelines-in-the-check.md) showed that the rule was at fault.
-- About 20 stories held an old snapshot by `BEGIN; SELECT 1`, which the default level now moves. They name `REPEATABLE READ`.
+- About 20 stories held an old snapshot by `BEGIN; SELECT 1`, which the default level now moves. They name `REPEATABLE READ`, as does the drill's open transaction, which failed in CI until it did.
 - A portal now opens at its Bind, as in PostgreSQL, so a test no longer demands that one which is never executed takes no lock.
 - A test of a serializable failure waits for its rival's finish. 0.4.1 lost that race in 3 of 1,500 tries.
 - The stories of choosing between two maps by a timer, of version 6, and of rewrites in feeds went with their mechanisms.
@@ -91,6 +109,7 @@ Most of these ran at a load of 30 to 130 on 32 cores.
 
 ## Not run, and not covered
 
+- A search for duplicated code over the whole change, which ran out of time.
 - The 30-minute check on a quiet machine, 20,000 fresh seeds, the installed package, and any run on separate machines.
 - The check of the promises has no verdict for stale reads, regions or rewrites in feeds, and is not yet part of CI.
 - The pacing for regions and the writers' wait for a renewal have no model or planted bug. The clipping of a shard's promise after a forced recovery has no test.

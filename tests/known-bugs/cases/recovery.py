@@ -403,6 +403,8 @@ def lost_history_on_data_1(db):
         db.kill("data-2")
         insist(db, "UPDATE accounts SET balance = 777")
         insist(db, "UPDATE accounts SET balance = 1")
+        # data-1 may have only prepared the last commit, whose decision goes with the oracles. So the last changes no value.
+        insist(db, "UPDATE accounts SET balance = 1")
         db.kill(*db.pids)
         for name in old:
             db.wipe(name)

@@ -6,7 +6,7 @@ use std::process::{Command, Output, Stdio};
 use local::Signal;
 use serde_json::{Value, json};
 
-use crate::fixture::TestCluster;
+use crate::fixture::{TestCluster, eventually};
 
 pub fn printed(output: Output) -> String {
     let errors = String::from_utf8_lossy(&output.stderr);
@@ -91,6 +91,8 @@ async fn nodes_wait_for_init_which_founds_a_cluster_only_once() {
     for node in cluster.nodes() {
         cluster.launch(&node.name).unwrap();
     }
+    // `launch` marks the credentials as used, and `init` refuses those while every oracle is silent.
+    eventually("an oracle answers", || cluster.status().ok()).await;
     assert!(printed(cluster.command("init --shards 5")).contains("5 of 5 shards led"));
     cluster.heal().await;
     let again = cluster.command("init");

@@ -32,9 +32,9 @@ So the target of a README with no such row is **missed**. It had 17, and plain u
 | No import cycle in `engine` or `coordinator` | none between `engine`'s files, though its `execute` and `session` folders import each other; `coordinator`'s went from about 35 files to 21 | **missed** |
 | No script of the yardstick is slower beyond its range | `idempotent` is 1.7% slower, with its median below 0.4.1's range, and costs 5% more CPU | **missed**, narrowly; not traced |
 | A shorter wait from an edit in `engine` to a test | 7.2 s to 6.6 s, for a touch that changes no code | barely |
-| A lost region: nothing lost, and commits resume in 1.5 s | real processes, one run each: 1.15 s after a kill, 1.28 s after a freeze, 1.26 s after a cut | met; simulated one-way cuts take 1.74 s, and flapping 2.02 s |
-| A whole transfer's median across regions is 30 ms | simulated: `idempotent` 25 to 27 ms, `wallet` 36 to 39 ms, `wallet-fee` 47 ms | **missed** for `wallet`, whose draw is a third crossing |
-| Across regions, 70% of the throughput with no delay | not measured | open |
+| A lost region: nothing lost, and commits resume in 1.5 s | real processes, three runs each: 0.91 s after a kill, and 1.27 s after a freeze or a cut; a single writer was blocked for up to 2.75 s | met; simulated one-way cuts take 1.74 s, and flapping 2.02 s |
+| A whole transfer's median across regions is 30 ms | `idempotent` 24 ms, `wallet` 35 ms, `wallet-fee` 98 ms, where the simulator gave 47 | **missed** for `wallet`, whose draw is a third crossing |
+| Across regions, 70% of the throughput with no delay | `idempotent` 44%, **`wallet` 0.8%**, `wallet-fee` 12%: [the figures](../docs/operating/regions.md#what-it-costs) | **missed**; `wallet` collapses, and that is not traced |
 | A README of at most 800 words | from 1,813 to 743 | met |
 | The manual in the field's words | the operator's pages, guarantees and glossary are rewritten; the reference had only a pass over its wording | in part |
 | Ten times PostgreSQL, and twice a statement at a time | PostgreSQL was not run | not begun |
@@ -93,7 +93,8 @@ Most of these ran at a load of 30 to 190 on 32 cores.
 - A second drill of regions had a gap of 1.8 s, and 20 errors `72000` while a region was frozen or cut off.
 - `available` missed 2 of 14 single faults in the project's own check, with gaps of 0.56 s after a crash and 1.48 s after a freeze. `in-time` missed once.
 - One run of `tests/upgrade/run` stopped at `status`, on "an election is under way". Its logs were lost. The next run passed, and the script can now keep them.
-- After a region is killed, the drill counts a few transactions with no answer on a surviving coordinator.
+- On an idle machine too, the drill counts up to 56 transactions with no answer when a region is lost, in eight faults of nine. Freezes and cuts also give 3 to 17 errors `72000`.
+- `bench/regions` committed nothing in runs of 6 s with 2,048 clients, whose logins take about 10 s. Its default is now 20 s, which was not run: the figures are from `measure` itself.
 - In the simulator, a flapping region cost under 1.5 s before the pacing for distance, and 2.02 s after.
 - The simulator's count for an interactive transfer went from 312 to 335 allocations, and from 2.99 to 3.39 frames. It is noisy, and within its bounds.
 
@@ -104,6 +105,7 @@ Most of these ran at a load of 30 to 190 on 32 cores.
 - A portal now opens at its Bind, as in PostgreSQL, so a test no longer demands that one which is never executed takes no lock.
 - A test of a serializable failure waits for its rival's finish. 0.4.1 lost that race in 3 of 1,500 tries.
 - A case of `recover --keep-later` failed once in CI with its last commit half kept: 64 rows had the new value, and 136 the one before. It killed every node just after that commit, so the survivor had probably only prepared part of it, as that option allows. Six more runs did not repeat it. Its last commit now changes no value.
+- A test of `init` failed once in CI, by running before any oracle listened. It now waits for one.
 - The stories of choosing between two maps by a timer, of version 6, and of rewrites in feeds went with their mechanisms.
 - Three bounds for regions were set after their figures were seen: 2 s for one-way cuts, 2.5 s for flapping, and half a second more during a move.
 - The simulator's lasting fault waits for a node that has just restarted. Seed 107 of `default-level` had two oracles out at once, 11 ms apart.

@@ -1,5 +1,6 @@
 //! The parts of each role, in the order in which they start.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -41,11 +42,18 @@ pub struct Node {
     placement: Option<placement::Client>,
     front: Option<Front>,
     notary: Option<Rc<Notary>>,
+    /// Filled once an oracle has opened its replica.
+    oracle: Rc<OnceCell<oracle::Gauge>>,
 }
 
 impl Node {
     pub fn id(&self) -> NodeId {
         self.id
+    }
+
+    /// What an oracle holds of carried rows, and has counted of their commits.
+    pub fn carried(&self) -> Option<oracle::CarriedStatistics> {
+        self.oracle.get().map(oracle::Gauge::carried)
     }
 
     /// What serves clients on a coordinator's first thread.
@@ -233,6 +241,7 @@ impl Assembly {
             map_replica: Some(map_replica.clone()),
             ..self.clone().started(id, Some(Rc::new(replicas.clone())))
         };
+        let gauge = node.oracle.clone();
         self.host.clone().spawn(async move {
             let bootstrap_record = notary.bootstrap_record_when(|it| it.is_holder(id)).await;
             let is_newcomer = bootstrap_record
@@ -244,7 +253,9 @@ impl Assembly {
                 false if may_be_wiped || !bootstrap_record.established => Word::default(),
                 false => Word::awaited(),
             };
-            self.take_seat(&bootstrap_record, word, &replicas, store, &map_replica);
+            gauge.get_or_init(|| {
+                self.take_seat(&bootstrap_record, word, &replicas, store, &map_replica)
+            });
             oracle_membership::follow(id, notary, replicas).await;
         });
         Ok(node)
@@ -258,7 +269,7 @@ impl Assembly {
         replicas: &Replicas,
         store: Rc<dyn storage::Store>,
         map_replica: &MapReplica,
-    ) {
+    ) -> oracle::Gauge {
         let (host, server, settings) = (&self.host, &self.server, self.config.settings.clone());
         let (awaits_word, commits) = (word.lacks.is_some(), word.commits);
         let group = |id, committed| GroupSpec {
@@ -268,7 +279,7 @@ impl Assembly {
                 .oracle_membership
                 .group(id, bootstrap_record.founding())
         };
-        oracle::serve(
+        let gauge = oracle::serve(
             host,
             replicas,
             store,
@@ -296,6 +307,7 @@ impl Assembly {
                 replicas.clone(),
             ));
         }
+        gauge
     }
 
     /// Meanwhile, tells `recover` where its shards' history parts from the oracles', if it does.
@@ -549,6 +561,7 @@ impl Assembly {
             placement: None,
             front: None,
             notary: None,
+            oracle: Rc::default(),
         }
     }
 }

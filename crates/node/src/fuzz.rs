@@ -108,6 +108,8 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Recover => Bodies::request::<map::Recover>(),
         Method::Map => Bodies::request::<map::AskMap>(),
         Method::LatestDraw => oracle::fuzz::LATEST_DRAW,
+        Method::LogCarriedDecisions => oracle::fuzz::LOG_CARRIED_DECISIONS,
+        Method::ReadCarried => oracle::fuzz::READ_CARRIED,
         Method::DrawsOfSequence => oracle::fuzz::DRAWS_OF_SEQUENCE,
         Method::Incarnation => Bodies::request::<map::AskIncarnation>(),
         Method::Reincarnate => Bodies::request::<map::Reincarnate>(),

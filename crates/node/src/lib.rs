@@ -48,6 +48,7 @@ pub use budget::{Budget, Share};
 pub use config::{Config, Settings, StartError};
 pub use front::{Front, Headcount};
 pub use older_cluster::{OlderCluster, refuse_older_cluster};
+pub use oracle::CarriedStatistics;
 pub use placement::{
     ClusterStatus, GroupStatus, Health, MIN_REGIONS, NodeState, NodeStatus, Refusal, RegionStatus,
     Role, ShardStatus, Standing, Unavailable,

@@ -153,7 +153,7 @@ impl Packets {
             *self.handled.entry(machine.into()).or_default() += 1;
         }
         self.batches += (methods.iter())
-            .filter(|&&it| it == Method::LogDecisions)
+            .filter(|it| it.plain() == Method::LogDecisions)
             .count();
     }
 

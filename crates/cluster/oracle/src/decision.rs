@@ -7,7 +7,7 @@ use multiraft::Position;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{CatalogEpoch, Stamp, Unavailable};
+use crate::{Carried, CatalogEpoch, Stamp, Unavailable};
 
 /// Names one attempt to commit. It is a timestamp that was issued before the attempt's prepares,
 /// so the commit is stamped above it.
@@ -55,6 +55,8 @@ pub struct Decision {
     pub proxies: SmallVec<[Ticket; 2]>,
     /// The committed entry that holds each participant's prepare.
     pub positions: SmallVec<[(GroupId, Position); 4]>,
+    /// The writes of the participants that have logged no prepare. It must be empty before cluster version 8.
+    pub carried: Vec<Carried>,
 }
 
 impl Decision {
@@ -97,6 +99,9 @@ pub enum Verdict {
     OtherEpoch(Stamp),
     /// Refused, since timestamps have passed [`Reads::deadline`].
     PastDeadline,
+    /// Refused, since the oracle will not carry the rows: a later leader has taken over some of their
+    /// slots, or the budget is spent. The transaction may prepare them, and ask again.
+    Declined,
 }
 
 /// What a reader is told of a prepared row's ticket.

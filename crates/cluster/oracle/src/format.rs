@@ -1,15 +1,20 @@
 //! The bytes of the oracle's log and store. Variants and fields go by position, so none may move.
 
-use base::{GroupId, Key, Timestamp, codec};
+use base::{Generation, GroupId, Key, SlotRange, Timestamp, codec};
+use bytes::Bytes;
 use multiraft::Position;
 use serde::{Deserialize, Serialize};
 
-use crate::{CatalogEpoch, Draw, Outcome, Succession, Ticket};
+use crate::{CarriedCommit, CatalogEpoch, Draw, Outcome, Succession, Tenure, Ticket};
 
 pub const LIMITS_KEY: &[u8] = b"limits";
 pub const LINEAGE_KEY: &[u8] = b"lineage";
 pub const SUCCESSIONS_KEY: &[u8] = b"terms";
 pub const RETENTION_KEY: &[u8] = b"retention";
+pub const TENURES_KEY: &[u8] = b"tenures";
+pub const LOGGED_KEY: &[u8] = b"logged";
+/// Followed by the timestamp of the last commit in the value, which is a [`CarriedRecords`].
+pub const CARRIED_PREFIX: u8 = b'c';
 /// Followed by a [`PageNumber`].
 const PAGE_PREFIX: u8 = b'p';
 /// Followed by a shard's group. The value is a [`Position`].
@@ -20,7 +25,7 @@ pub const DRAW_PREFIX: u8 = b'd';
 pub const MAX_ITEM_BYTES: usize = 25;
 
 #[derive(Serialize, Deserialize)]
-pub enum Command {
+pub enum Command<'a> {
     Reserve(Timestamp),
     /// Adds this many to the epoch.
     ChangeCatalog(u64),
@@ -46,14 +51,20 @@ pub enum Command {
     Lead(u64),
     /// Its second.
     Succeed(Succession),
+    /// Records for tickets that had none, some of which carry rows. This and the next two wait for cluster version 8.
+    DecideCarrying(#[serde(borrow)] CarriedRecords<'a>),
+    /// A leader has taken over these slots.
+    TakeOver(Generation, Tenure),
+    /// Each leader's shard has logged all commits up to the timestamp, by that position.
+    Logged(Vec<(Tenure, Timestamp)>),
 }
 
-impl Command {
+impl Command<'_> {
     /// The number in an encoded [`Command::Receipt`]. No longer command is decoded.
     pub fn receipt_in(bytes: &[u8]) -> Option<u64> {
         const MAX_RECEIPT_BYTES: usize = 11;
         match (bytes.len() <= MAX_RECEIPT_BYTES).then(|| codec::decode(bytes))? {
-            Ok(Self::Receipt(receipt)) => Some(receipt),
+            Ok(Command::Receipt(receipt)) => Some(receipt),
             _ => None,
         }
     }
@@ -146,6 +157,60 @@ impl Records {
     }
 }
 
+/// Records, and the rows that some of them carry.
+#[derive(Serialize, Deserialize)]
+pub struct CarriedRecords<'a> {
+    pub records: Records,
+    /// In the order of their records.
+    pub parts: Vec<PartHeader>,
+    /// The rows of each part in turn.
+    #[serde(serialize_with = "in_one_piece")]
+    pub rows: &'a [u8],
+}
+
+/// Describes the rows that one commit carries for one shard.
+#[derive(Serialize, Deserialize)]
+pub struct PartHeader {
+    /// The place of the commit among the records.
+    pub record: u32,
+    pub slots: SlotRange,
+    pub bytes: u32,
+}
+
+pub fn in_one_piece<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+impl CarriedRecords<'_> {
+    /// The timestamp of the last commit that carries rows.
+    pub fn last_commit(&self) -> Option<Timestamp> {
+        let place = self.parts.last()?.record as usize;
+        self.records.iter().nth(place).map(|(_, record)| record.0)
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = SlotRange> {
+        self.parts.iter().map(|it| it.slots)
+    }
+
+    /// Copies out the parts that are wanted, given their commit's timestamp and their slots.
+    pub fn commits(
+        &self,
+        is_wanted: impl Fn(Timestamp, SlotRange) -> bool,
+    ) -> impl Iterator<Item = CarriedCommit> {
+        let (records, mut rest) = (Vec::from_iter(self.records.iter()), self.rows);
+        self.parts.iter().filter_map(move |part| {
+            let rows = rest.split_off(..part.bytes as usize)?;
+            let &(ticket, Record(at)) = records.get(part.record as usize)?;
+            is_wanted(at, part.slots).then(|| CarriedCommit {
+                ticket,
+                at,
+                slots: part.slots,
+                rows: Bytes::copy_from_slice(rows),
+            })
+        })
+    }
+}
+
 /// Names 256 consecutive tickets, whose records are stored under one key.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -210,6 +275,24 @@ mod tests {
         ];
         assert_eq!(Vec::from_iter(Records::new(&records).iter()), records);
         let last_used = Timestamp(7);
+        let slots = SlotRange {
+            first: base::Slot(1),
+            last: base::Slot(2),
+        };
+        let tenure = Tenure {
+            shard: GroupId(9),
+            position: Position::new(2, 3),
+            slots,
+        };
+        let carried = CarriedRecords {
+            records: Records::new(&records[..1]),
+            parts: vec![PartHeader {
+                record: 0,
+                slots,
+                bytes: 2,
+            }],
+            rows: &[8, 9],
+        };
         let golden: [(Command, &[u8]); _] = [
             (Command::Reserve(last_used), &[0, 7]),
             (Command::ChangeCatalog(7), &[1, 7]),
@@ -227,6 +310,18 @@ mod tests {
             (Command::DeletePages(PageNumber(7)), &[7, 7]),
             (Command::Receipt(7), &[8, 7]),
             (Command::Lead(7), &[10, 7]),
+            (
+                Command::DecideCarrying(carried),
+                &[12, 1, 10, 40, 1, 0, 1, 2, 2, 2, 8, 9],
+            ),
+            (
+                Command::TakeOver(Generation(4), tenure),
+                &[13, 4, 9, 2, 3, 1, 2],
+            ),
+            (
+                Command::Logged(vec![(tenure, last_used)]),
+                &[14, 1, 9, 2, 3, 1, 2, 7],
+            ),
         ];
         for (command, bytes) in golden {
             assert_eq!(codec::encode(&command), bytes);

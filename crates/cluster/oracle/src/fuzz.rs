@@ -1,11 +1,13 @@
 //! This crate's private messages, for the fuzzer.
 
-use rpc::fuzz::{Bodies, round_trip};
+use base::codec;
+use rpc::fuzz::Bodies;
 
 use crate::format::Command;
 use crate::protocol::{
-    Ask, AwaitReceipt, ChangeCatalog, Decide, DecideSpaced, DrawsOfSequence, LatestDraw,
-    LeapCatalog, Second, Summarize, Timestamps, UnconfirmedTimestamps, WallClock,
+    Ask, AwaitReceipt, ChangeCatalog, Decide, DecideCarrying, DecideSpaced, DrawsOfSequence,
+    LatestDraw, LeapCatalog, ReadCarried, Second, Summarize, Timestamps, UnconfirmedTimestamps,
+    WallClock,
 };
 
 pub const TIMESTAMPS: Bodies = Bodies::request::<Timestamps>();
@@ -15,6 +17,8 @@ pub const UNCONFIRMED_TIMESTAMPS: Bodies = Bodies::request::<UnconfirmedTimestam
 pub const WALL_CLOCK: Bodies = Bodies::request::<WallClock>();
 pub const SECOND: Bodies = Bodies::request::<Second>();
 pub const LOG_SPACED_DECISIONS: Bodies = Bodies::request::<DecideSpaced>();
+pub const LOG_CARRIED_DECISIONS: Bodies = Bodies::request::<DecideCarrying>();
+pub const READ_CARRIED: Bodies = Bodies::request::<ReadCarried>();
 pub const LOG_DECISIONS: Bodies = Bodies::request::<Decide>();
 pub const AWAIT_RECEIPT: Bodies = Bodies::request::<AwaitReceipt>();
 pub const ASK_DECISIONS: Bodies = Bodies::request::<Ask>();
@@ -24,5 +28,9 @@ pub const SUMMARIZE_DECISIONS: Bodies = Bodies::request::<Summarize>();
 
 /// Reads any bytes as a command of the oracle's log.
 pub fn command(input: &[u8]) {
-    round_trip::<Command>(input);
+    if let Ok(command) = codec::decode::<Command>(input) {
+        let bytes = codec::encode(&command);
+        let again = codec::decode::<Command>(&bytes).expect("it was encoded");
+        assert_eq!(codec::encode(&again), bytes);
+    }
 }

@@ -13,10 +13,13 @@
 //!   every commit below it is in the log or lost for good, and a reader need not wait for a writer.
 //! - The first record of a [`Ticket`] stands, and nobody acts on one before it is committed.
 //! - A ticket below the watermark is forgotten, and never commits.
+//! - The rows that a commit [carries](Carried) are logged in one command with its record, and are kept until
+//!   their shards have logged them. Once a leader has taken over, no earlier leader's rows commit.
 //!
-//! Clocks only make timestamps readable. This crate knows nothing of rows, locks or routes. Its log of
+//! Clocks only make timestamps readable. This crate knows nothing of locks or routes, nor what is in a row. Its log of
 //! decisions is the commit table of Omid (Shacham et al., FAST 2017), read lazily as in Percolator.
 
+mod carried;
 mod client;
 mod decision;
 mod draws;
@@ -38,13 +41,16 @@ use std::time::Duration;
 use base::{Generation, Timestamp};
 use serde::{Deserialize, Serialize};
 
+pub use carried::{
+    Carried, CarriedCommit, CarriedStatistics, MAX_CARRIED_BYTES, NoTakeover, Tenure,
+};
 pub use client::{Client, Continuation, SPARE_LIFE, Unavailable};
 pub use decision::{Answer, Decision, NoTicket, Outcome, Reads, Recorded, Ticket, Verdict};
 pub use draws::Draw;
 pub use lineage::{LatestTerm, PrimaryId};
 pub use machine::forced_recovery_commands;
 pub use multiraft::Position;
-pub use server::serve;
+pub use server::{Gauge, serve};
 pub use successions::{Reliance, Succession};
 
 /// A timestamp, and the state of the schema at that time.
@@ -96,6 +102,9 @@ impl CatalogEpoch {
     }
 }
 
+/// A budget for carried rows that suits about 50,000 transfers a second.
+pub const CARRIED_BYTES_PER_SECOND: u64 = 16 << 20;
+
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// How far ahead a primary reserves timestamps, and so how far a failover may jump.
@@ -105,6 +114,14 @@ pub struct Settings {
     /// Once stored decisions take this much, at about 3 bytes each, no more tickets are given. They
     /// pile up only while some shard cannot finish its transactions.
     pub max_decision_bytes: u64,
+    /// How fast commits may carry rows through the oracle. Under a load that would need twice this,
+    /// none does.
+    ///
+    /// Zero turns carrying off, and is the default until the fault searches have run clean with it on.
+    /// [`CARRIED_BYTES_PER_SECOND`] saves small commits one of their two syncs (`journal/carried-commit-model.md`).
+    pub carried_bytes_per_second: u64,
+    /// How much the carried rows that shards have yet to log may take, in memory and again in the store.
+    pub max_held_bytes: u64,
 }
 
 impl Default for Settings {
@@ -113,6 +130,8 @@ impl Default for Settings {
             window: Duration::from_secs(2),
             decision_cache_bytes: 64 << 20,
             max_decision_bytes: 4 << 30,
+            carried_bytes_per_second: 0,
+            max_held_bytes: 64 << 20,
         }
     }
 }

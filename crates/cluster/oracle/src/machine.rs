@@ -1,14 +1,15 @@
 //! What the three oracles replicate, and how one of them comes to serve.
 
-use std::cell::{Ref, RefCell};
+use std::cell::{Ref, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
 
 use base::{GroupId, Host, Timestamp, codec};
 use multiraft::{Leadership, Replicas, StateMachine, Witness};
 use rpc::Links;
-use storage::{Batch, DiskError, Space, Store, View};
+use storage::{Batch, DiskError, Floor, Space, Store, View};
 
+use crate::carried::{CarriedStatistics, HeldRows};
 use crate::draws::Draws;
 use crate::format::{Command, LIMITS_KEY, Limits, PageNumber};
 use crate::lineage::Lineage;
@@ -38,6 +39,9 @@ pub struct Applied {
     draws: RefCell<Draws>,
     lineage: RefCell<Lineage>,
     successions: RefCell<Successions>,
+    held: RefCell<HeldRows>,
+    /// Not replicated. Each primary in this process adds to it.
+    statistics: RefCell<CarriedStatistics>,
 }
 
 impl Applied {
@@ -50,6 +54,8 @@ impl Applied {
             draws: RefCell::default(),
             lineage: RefCell::default(),
             successions: RefCell::default(),
+            held: RefCell::default(),
+            statistics: RefCell::default(),
             settings,
         }
     }
@@ -72,6 +78,22 @@ impl Applied {
 
     pub fn successions(&self) -> Ref<'_, Successions> {
         self.successions.borrow()
+    }
+
+    pub fn held(&self) -> Ref<'_, HeldRows> {
+        self.held.borrow()
+    }
+
+    pub fn statistics(&self) -> RefMut<'_, CarriedStatistics> {
+        self.statistics.borrow_mut()
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    pub fn is_disk_filling(&self) -> bool {
+        self.store.medium().is_below(Floor::Filling)
     }
 
     pub fn outcome(&self, ticket: Ticket) -> Option<Outcome> {
@@ -135,6 +157,7 @@ impl StateMachine for Machine {
         self.applied.draws.replace(Draws::load(store)?);
         self.applied.lineage.replace(Lineage::load(store)?);
         self.applied.successions.replace(Successions::load(store)?);
+        self.applied.held.replace(HeldRows::load(store)?);
         Ok(())
     }
 
@@ -167,6 +190,23 @@ impl StateMachine for Machine {
             Command::Receipt(_) => {}
             Command::Lead(nonce) => self.applied.lineage.borrow_mut().extend(nonce),
             Command::Succeed(it) => self.applied.successions.borrow_mut().push(it),
+            Command::DecideCarrying(it) => {
+                (it.records.iter()).for_each(|(ticket, record)| pages.insert(ticket, record));
+                // The first byte names the command.
+                self.applied.held.borrow_mut().add(&it, &command[1..]);
+            }
+            Command::TakeOver(generation, tenure) => {
+                (self.applied.positions.borrow_mut()).raise(tenure.shard, tenure.position);
+                self.applied.held.borrow_mut().take_over(generation, tenure);
+            }
+            Command::Logged(reports) => {
+                for (tenure, resolved) in reports {
+                    if !base::planted!("drop-rows-without-a-position") {
+                        (self.applied.positions.borrow_mut()).raise(tenure.shard, tenure.position);
+                    }
+                    (self.applied.held.borrow_mut()).note_logged(tenure.slots, resolved);
+                }
+            }
         }
     }
 
@@ -179,6 +219,7 @@ impl StateMachine for Machine {
         self.applied.draws.borrow_mut().save(batch);
         self.applied.lineage.borrow_mut().save(batch);
         self.applied.successions.borrow_mut().save(batch);
+        self.applied.held.borrow_mut().save(batch);
     }
 
     fn is_witness(&self) -> bool {

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use base::{Address, GroupId, Timestamp};
+use base::{Address, GroupId, Limits, SlotRange, Timestamp};
 use multiraft::{LeadershipClaim, LeadershipConfirmation, Position, Witness};
 use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
 
+use crate::carried::MAX_PART_OVERHEAD_BYTES;
 use crate::lineage::TermId;
-use crate::{Answer, CatalogEpoch, Reads, Recorded, Stamp, Ticket, Verdict};
+use crate::{Answer, CarriedCommit, CatalogEpoch, Reads, Recorded, Stamp, Tenure, Ticket, Verdict};
 
 /// Asks for `count` consecutive timestamps.
 #[derive(Serialize, Deserialize)]
@@ -71,6 +72,91 @@ pub struct Decide {
 pub struct DecideSpaced {
     pub decide: Decide,
     pub gaps: Vec<u32>,
+}
+
+/// The same from cluster version 8, with rows. The reply also says how many rows the oracle wants.
+#[derive(Serialize, Deserialize)]
+pub struct DecideCarrying {
+    pub spaced: DecideSpaced,
+    pub cargo: Cargo,
+    /// Each leader's shard has logged all commits up to the timestamp.
+    pub logged: Vec<(Tenure, Timestamp)>,
+}
+
+/// The rows that a request's proposals carry.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Cargo {
+    /// In the order of their proposals.
+    pub parts: Vec<Part>,
+    /// The rows of each part in turn.
+    #[serde(serialize_with = "crate::format::in_one_piece")]
+    #[serde(deserialize_with = "from_one_piece")]
+    pub rows: Vec<u8>,
+}
+
+/// Describes the rows that one proposal carries for one shard.
+#[derive(Serialize, Deserialize)]
+pub struct Part {
+    /// The place of the proposal in the request.
+    pub proposal: u32,
+    pub tenure: Tenure,
+    pub bytes: u32,
+}
+
+fn from_one_piece<'a, D: serde::Deserializer<'a>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
+    <&[u8]>::deserialize(deserializer).map(<[u8]>::to_vec)
+}
+
+impl Cargo {
+    /// The most that it takes in a request or a command.
+    pub fn size(&self) -> usize {
+        self.rows.len() + self.parts.len() * MAX_PART_OVERHEAD_BYTES
+    }
+
+    /// Whether its parts describe its rows, and fit in a command.
+    pub fn is_sound(&self, limits: Limits) -> bool {
+        let described = self.parts.iter().map(|it| u64::from(it.bytes)).sum::<u64>();
+        described == self.rows.len() as u64
+            && self.parts.is_sorted_by_key(|it| it.proposal)
+            && self.size() <= limits.command_bytes() / 2
+    }
+}
+
+/// How many transactions in 255 should carry their rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Share(u8);
+
+impl Share {
+    pub const NONE: Self = Self(0);
+    pub const ALL: Self = Self(u8::MAX);
+
+    /// The nearest share to a fraction, which may lie outside 0 to 1.
+    pub fn of(fraction: f64) -> Self {
+        Self((fraction * f64::from(u8::MAX)) as u8)
+    }
+
+    /// Whether a transaction is in the share. A number is drawn only if some are and some are not.
+    pub fn includes(self, random: impl FnOnce() -> u64) -> bool {
+        self == Self::ALL || self > Self::NONE && random() % u64::from(u8::MAX) < self.0.into()
+    }
+}
+
+/// Asks for the carried commits above `after` that have rows in `slots`. From cluster version 8.
+#[derive(Serialize, Deserialize)]
+pub struct ReadCarried {
+    pub slots: SlotRange,
+    /// A leader that takes over those slots first. It gets no page if a later one has done so.
+    pub leader: Option<(GroupId, Position)>,
+    pub after: Timestamp,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct CarriedPage {
+    /// Oldest first. A page never ends between two parts of one commit.
+    pub commits: Vec<CarriedCommit>,
+    pub has_more: bool,
+    /// An entry that is committed, at or after the takeover and those commits.
+    pub position: Position,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -207,6 +293,22 @@ impl Message for DecideSpaced {
 
 impl Request for DecideSpaced {
     type Reply = Reply<Decided>;
+}
+
+impl Message for DecideCarrying {
+    const METHOD: Method = Method::LogCarriedDecisions;
+}
+
+impl Request for DecideCarrying {
+    type Reply = Reply<(Decided, Share)>;
+}
+
+impl Message for ReadCarried {
+    const METHOD: Method = Method::ReadCarried;
+}
+
+impl Request for ReadCarried {
+    type Reply = Reply<Option<CarriedPage>>;
 }
 
 impl Message for Decide {

@@ -9,15 +9,16 @@ use multiraft::{Deposed, GroupSpec, Replicas};
 use rpc::{Links, Request, Server};
 use storage::Store;
 
-use crate::Settings;
 use crate::lineage::TermId;
 use crate::machine::{Applied, Machine};
 use crate::primary::Primary;
 use crate::protocol::{
-    Ask, AwaitReceipt, ChangeCatalog, Decide, DecideSpaced, DrawsOfSequence, LatestDraw,
-    LeapCatalog, Refusal, Second, Summarize, Timestamps, UnconfirmedTimestamps, WallClock,
+    Ask, AwaitReceipt, ChangeCatalog, Decide, DecideCarrying, DecideSpaced, Decided,
+    DrawsOfSequence, LatestDraw, LeapCatalog, ReadCarried, Refusal, Second, Share, Summarize,
+    Timestamps, UnconfirmedTimestamps, WallClock,
 };
 use crate::receipts::Receipts;
+use crate::{CarriedStatistics, Settings};
 
 /// Runs this node's replica of the oracle, and answers clients whenever it is the primary.
 pub fn serve(
@@ -28,48 +29,14 @@ pub fn serve(
     server: &Server,
     group: GroupSpec,
     settings: Settings,
-) {
+) -> Gauge {
     let door = Rc::new(Door {
         replicas: replicas.clone(),
+        links: links.clone(),
         applied: Rc::new(Applied::new(host, store, settings)),
         primary: Rc::default(),
     });
-    door.admit(server, async |door, it, request: Timestamps| {
-        door.check_lineage(&it, request.seen).await?;
-        let first = it.issuer.timestamps(request.count).await?;
-        Ok(door.applied.grant(first))
-    });
-    door.admit(server, async |door, it, request: UnconfirmedTimestamps| {
-        door.check_lineage(&it, request.seen).await?;
-        let first = it.issuer.unconfirmed_timestamps(request.count).await?;
-        let claim = door.replicas.claim(GroupId::ORACLE).ok_or(Deposed)?;
-        Ok((door.applied.grant(first), claim))
-    });
-    door.admit(server, async |_, it, ChangeCatalog| {
-        Ok(it.issuer.change_catalog().await?)
-    });
-    door.admit(server, async |_, it, LeapCatalog| {
-        Ok(it.issuer.leap_catalog().await?)
-    });
-    door.admit(server, async |door, it, decide: Decide| {
-        let gaps = Vec::new();
-        door.decide(it, DecideSpaced { decide, gaps }).await
-    });
-    door.admit(server, async |door, it, request| {
-        door.decide(it, request).await
-    });
-    door.admit(server, async |_, it, request: Ask| {
-        Ok(it.decider.ask(request).await?)
-    });
-    door.admit(server, async |_, it, Summarize| {
-        Ok(it.decider.recorded().await?)
-    });
-    door.admit(server, async |_, it, request: LatestDraw| {
-        Ok(it.decider.latest_draw(request).await?)
-    });
-    door.admit(server, async |_, it, DrawsOfSequence(counter)| {
-        Ok(it.decider.draws_of_sequence(&counter).await?)
-    });
+    door.open(server);
     let (standby, clock) = (replicas.clone(), host.clone());
     server.serve(move |Second| ready(standby.confirmation(GroupId::ORACLE)));
     server.on_request(move |WallClock, responder| responder.reply(&clock.wall_clock()));
@@ -85,17 +52,80 @@ pub fn serve(
         door.primary.clone(),
     );
     replicas.open(group, Box::new(machine));
+    Gauge(door.applied.clone())
+}
+
+/// Reads what this node's oracle has counted.
+#[derive(Clone)]
+pub struct Gauge(Rc<Applied>);
+
+impl Gauge {
+    pub fn carried(&self) -> CarriedStatistics {
+        CarriedStatistics {
+            held_bytes: self.0.held().bytes(),
+            ..*self.0.statistics()
+        }
+    }
 }
 
 /// While the lead changes hands requests wait here, so that a client is sent on only once, and to an
 /// oracle that is ready for it.
 struct Door {
+    links: Links,
     replicas: Replicas,
     applied: Rc<Applied>,
     primary: Rc<RefCell<Option<Primary>>>,
 }
 
 impl Door {
+    /// Serves the requests that only the primary answers.
+    fn open(self: &Rc<Self>, server: &Server) {
+        self.admit(server, async |door, it, request: Timestamps| {
+            door.check_lineage(&it, request.seen).await?;
+            let first = it.issuer.timestamps(request.count).await?;
+            Ok(door.applied.grant(first))
+        });
+        self.admit(server, async |door, it, request: UnconfirmedTimestamps| {
+            door.check_lineage(&it, request.seen).await?;
+            let first = it.issuer.unconfirmed_timestamps(request.count).await?;
+            let claim = door.replicas.claim(GroupId::ORACLE).ok_or(Deposed)?;
+            Ok((door.applied.grant(first), claim))
+        });
+        self.admit(server, async |_, it, ChangeCatalog| {
+            Ok(it.issuer.change_catalog().await?)
+        });
+        self.admit(server, async |_, it, LeapCatalog| {
+            Ok(it.issuer.leap_catalog().await?)
+        });
+        self.admit(server, async |door, it, decide: Decide| {
+            let gaps = Vec::new();
+            door.decide_without_rows(it, DecideSpaced { decide, gaps })
+                .await
+        });
+        self.admit(server, async |door, it, request| {
+            door.decide_without_rows(it, request).await
+        });
+        self.admit(server, async |door, it, request| {
+            door.decide(it, request).await
+        });
+        self.admit(server, async |door, it, request: ReadCarried| {
+            let generation = door.links.generation().get();
+            Ok(it.decider.read_carried(request, generation).await?)
+        });
+        self.admit(server, async |_, it, request: Ask| {
+            Ok(it.decider.ask(request).await?)
+        });
+        self.admit(server, async |_, it, Summarize| {
+            Ok(it.decider.recorded().await?)
+        });
+        self.admit(server, async |_, it, request: LatestDraw| {
+            Ok(it.decider.latest_draw(request).await?)
+        });
+        self.admit(server, async |_, it, DrawsOfSequence(counter)| {
+            Ok(it.decider.draws_of_sequence(&counter).await?)
+        });
+    }
+
     /// Has the primary answer each `R`.
     fn admit<R: Request<Reply = Result<T, Refusal>>, T: 'static>(
         self: &Rc<Self>,
@@ -114,12 +144,27 @@ impl Door {
         });
     }
 
+    async fn decide_without_rows(
+        &self,
+        primary: Primary,
+        spaced: DecideSpaced,
+    ) -> Result<Decided, Refusal> {
+        let (cargo, logged) = Default::default();
+        let request = DecideCarrying {
+            spaced,
+            cargo,
+            logged,
+        };
+        Ok(self.decide(primary, request).await?.0)
+    }
+
     async fn decide(
         &self,
         primary: Primary,
-        request: DecideSpaced,
-    ) -> Result<crate::protocol::Decided, Refusal> {
-        self.check_lineage(&primary, request.decide.seen).await?;
+        request: DecideCarrying,
+    ) -> Result<(Decided, Share), Refusal> {
+        self.check_lineage(&primary, request.spaced.decide.seen)
+            .await?;
         let claim = || self.replicas.claim(GroupId::ORACLE);
         Ok(primary.decider.decide(request, claim).await?)
     }

@@ -169,7 +169,10 @@ fn a_finish_that_arrives_from_a_lost_history_is_not_heeded() {
             let asks = |label| {
                 matches!(
                     label,
-                    Label::Request(Method::LogDecisions | Method::AskDecisions, _)
+                    Label::Request(
+                        Method::LogDecisions | Method::LogCarriedDecisions | Method::AskDecisions,
+                        _
+                    )
                 )
             };
             // A meeting's request may share a frame with those, and would then be retried in step with them.

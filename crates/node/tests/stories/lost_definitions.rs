@@ -264,7 +264,7 @@ fn stall_between_transactions(cluster: &Cluster<'_>, mut commits: usize, befall:
     let coordinator = cluster.machine("coordinator-1");
     cluster.sim.network().intercept(move |frame| {
         let asks = |method| {
-            let is_asked = |it| matches!(it, Label::Request(asked, _) if asked == method);
+            let is_asked = |it| matches!(it, Label::Request(asked, _) if asked.plain() == method);
             frame.from == coordinator.name() && rpc::labels(frame.bytes).any(is_asked)
         };
         if asks(Method::LogDecisions) {

@@ -302,9 +302,10 @@ fn withhold_outcomes_from(cluster: &Cluster<'_>, nodes: &[&'static str]) {
     cluster.sim.network().intercept(move |frame| {
         let is_news = |it| match it {
             Label::Message(Method::Finish) => untold.contains(&frame.to),
-            Label::Request(Method::AskDecisions | Method::LogDecisions, _) => {
-                untold.contains(&frame.from)
-            }
+            Label::Request(
+                Method::AskDecisions | Method::LogDecisions | Method::LogCarriedDecisions,
+                _,
+            ) => untold.contains(&frame.from),
             _ => false,
         };
         match rpc::labels(frame.bytes).any(is_news) {

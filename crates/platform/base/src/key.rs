@@ -20,7 +20,7 @@ const SLOT_BYTES: usize = size_of::<u32>();
 pub struct Slot(pub u32);
 
 /// The slots that a shard holds, both ends included.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SlotRange {
     pub first: Slot,
     pub last: Slot,
@@ -42,6 +42,10 @@ impl SlotRange {
     #[inline]
     pub fn contains(self, slot: Slot) -> bool {
         (self.first..=self.last).contains(&slot)
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.first <= other.last && other.first <= self.last
     }
 }
 

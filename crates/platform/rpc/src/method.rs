@@ -107,6 +107,8 @@ pub enum Method {
     SummarizeDecisions = 52,
     AwaitReceipt = 53,
     LogSpacedDecisions = 71,
+    LogCarriedDecisions = 113,
+    ReadCarried = 114,
 
     // What a forced recovery has decided: asked by nodes, and told by an operator.
     Incarnation = 54,
@@ -180,6 +182,14 @@ impl Method {
         }
     }
 
+    /// The method for a trace or a test to go by, to which a request is the same with rows or without.
+    pub fn plain(self) -> Self {
+        match self {
+            Self::LogCarriedDecisions => Self::LogDecisions,
+            other => other,
+        }
+    }
+
     /// Whether this is an operator's order, which a node's own certificate does not allow.
     pub fn is_administrative(self) -> bool {
         matches!(
@@ -225,6 +235,7 @@ impl Method {
                 | Self::Prepare
                 | Self::LogDecisions
                 | Self::LogSpacedDecisions
+                | Self::LogCarriedDecisions
                 | Self::AwaitReceipt
                 | Self::UnconfirmedTimestamps
                 | Self::Second

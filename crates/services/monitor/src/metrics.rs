@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use node::{ClusterStatus, Node, NodeState, Role};
+use node::{CarriedStatistics, ClusterStatus, Node, NodeState, Role};
 use placement::{Headroom, Health, Report};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
@@ -31,6 +31,8 @@ struct Readings {
     load: Option<Load>,
     /// An oracle's.
     cluster: Option<ClusterStatus>,
+    /// An oracle's.
+    carried: Option<CarriedStatistics>,
 }
 
 impl Monitor {
@@ -44,6 +46,7 @@ impl Monitor {
         };
         let is_ready = self.readiness().await.is_ok();
         let (report, load) = self.node.ask(question).await.ok().unzip();
+        let carried = self.node.ask(async |node: Node| node.carried()).await;
         let cluster = self
             .events
             .last_status()
@@ -58,6 +61,7 @@ impl Monitor {
             expiries: self.setup.expiries(),
             report,
             load: load.flatten(),
+            carried: carried.ok().flatten(),
             cluster: cluster.as_deref().cloned(),
         }));
         let mut page = String::new();
@@ -74,6 +78,9 @@ impl Collector for Readings {
             .iter()
             .try_for_each(|it| of_replicas(it, page))?;
         self.load.iter().try_for_each(|it| of_load(it, page))?;
+        self.carried
+            .iter()
+            .try_for_each(|it| of_carried(it, page))?;
         self.cluster.iter().try_for_each(|it| of_cluster(it, page))
     }
 }
@@ -146,6 +153,28 @@ fn resident_bytes() -> Option<f64> {
     let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
     let pages: f64 = sizes.split(' ').nth(1)?.parse().ok()?;
     Some(pages * rustix::param::page_size() as f64)
+}
+
+fn of_carried(carried: &CarriedStatistics, page: &mut Page) -> fmt::Result {
+    page.gauge(
+        "ledgerline_oracle_carried_bytes",
+        "Committed rows that the oracle holds until their shards have logged them",
+        Some(carried.held_bytes as f64),
+    )?;
+    page.counters(
+        "ledgerline_oracle_carried_commits",
+        "Commits whose rows this oracle has carried, as the primary",
+        [([], carried.commits as f64)],
+    )?;
+    let declined = [
+        ("budget", carried.declined_for_budget),
+        ("takeover", carried.declined_for_takeover),
+    ];
+    page.counters(
+        "ledgerline_oracle_declined_commits",
+        "Commits whose rows it would not carry, and which then took two phases",
+        declined.map(|(reason, count)| ([("reason", reason.into())], count as f64)),
+    )
 }
 
 fn of_replicas(report: &Report, page: &mut Page) -> fmt::Result {

@@ -215,7 +215,7 @@ impl Saboteur {
         self.cluster.network.intercept(move |frame| {
             let asks = |method| {
                 rpc::labels(frame.bytes)
-                    .any(|it| matches!(it, Label::Request(it, _) if it == method))
+                    .any(|it| matches!(it, Label::Request(it, _) if it.plain() == method))
             };
             if set.loses_decisions.get() && asks(Method::LogDecisions) {
                 return Fate::Lose;

@@ -37,6 +37,7 @@ mod locks;
 mod lost_locks;
 mod no_majority;
 mod oracle_log;
+mod oracle_rows;
 mod pages;
 mod privileges;
 mod proxies;

@@ -20,11 +20,11 @@ fn client_of<'a>(bank: &Bank, oracles: impl IntoIterator<Item = &'a Member>) -> 
     Client::new(&bank.cluster.host(), &bank.links, addresses)
 }
 
-fn client(bank: &Bank) -> Client {
+pub fn client(bank: &Bank) -> Client {
     client_of(bank, &*bank.cluster.oracles)
 }
 
-fn primary(bank: &Bank) -> Member {
+pub fn primary(bank: &Bank) -> Member {
     bank.cluster.leader(GroupId::ORACLE).unwrap()
 }
 
@@ -42,7 +42,7 @@ async fn tickets<const N: usize>(oracle: &Client) -> [Ticket; N] {
     tickets
 }
 
-fn timestamp_in(verdict: Verdict) -> Timestamp {
+pub fn timestamp_in(verdict: Verdict) -> Timestamp {
     match verdict {
         Verdict::Decided(Outcome::Committed(timestamp)) => timestamp,
         other => panic!("not a commit: {other:?}"),
@@ -79,7 +79,7 @@ async fn assert_remembered(oracle: &Client, commits: &[(Ticket, Timestamp)]) {
 }
 
 /// The number of keys and of bytes that an oracle has in its store.
-fn stored(oracle: &Member) -> (usize, usize) {
+pub fn stored(oracle: &Member) -> (usize, usize) {
     let (store, mut total) = (oracle.drive().inspect(), (0, 0));
     let mut count = |key: &[u8], value: &[u8]| {
         total = (total.0 + 1, total.1 + key.len() + value.len());

@@ -10,19 +10,23 @@ use std::rc::Rc;
 
 use base::{GroupId, Timestamp};
 use futures_lite::future::or;
-use futures_util::future::Either;
+use futures_util::TryFutureExt;
+use futures_util::future::Either::{Left, Right};
 use multiraft::Position;
 use rpc::{CallError, Link};
 
 use super::batches::{Batch, Gathered};
 use super::regions::first_of;
 use super::{CALL_TIMEOUT, Client, State};
+use crate::carried::MAX_PART_OVERHEAD_BYTES;
 use crate::format::MAX_ITEM_BYTES;
 use crate::protocol::{
-    Ask, AwaitReceipt, Commit, Conflicts, Decide, DecideSpaced, Decided, Progress, Proposal,
-    Refusal, Reply, Summarize,
+    Ask, AwaitReceipt, Cargo, Commit, Conflicts, Decide, DecideCarrying, DecideSpaced, Decided,
+    Part, Progress, Proposal, Refusal, Reply, Summarize,
 };
-use crate::{Answer, Decision, NoTicket, Outcome, Recorded, Ticket, Unavailable, Verdict};
+use crate::{
+    Answer, Carried, Decision, NoTicket, Outcome, Recorded, Tenure, Ticket, Unavailable, Verdict,
+};
 
 /// All that a batch has for the oracle's log.
 #[derive(Default)]
@@ -34,6 +38,8 @@ pub struct Appends {
     conflicts: usize,
     positions: BTreeMap<GroupId, Position>,
     watermark: Ticket,
+    cargo: Cargo,
+    logged: Vec<(Tenure, Timestamp)>,
 }
 
 impl Gathered for Appends {
@@ -52,6 +58,29 @@ impl Appends {
     fn propose(&mut self, ticket: Ticket, commit: Option<Commit>) -> usize {
         self.proposals.push(Proposal { ticket, commit });
         self.proposals.len() - 1
+    }
+
+    /// Gives the next proposal these rows.
+    fn carry(&mut self, carried: &[Carried]) {
+        for Carried { tenure, rows } in carried {
+            if !base::planted!("carry-without-a-position") {
+                self.report(&[(tenure.shard, tenure.position)]);
+            }
+            self.cargo.rows.extend_from_slice(rows);
+            self.cargo.parts.push(Part {
+                proposal: self.proposals.len() as u32,
+                tenure: *tenure,
+                bytes: rows.len() as u32,
+            });
+        }
+    }
+
+    pub fn report_logged(&mut self, tenure: Tenure, resolved: Timestamp) {
+        self.logged.push((tenure, resolved));
+    }
+
+    fn carried_bytes(&self) -> usize {
+        self.cargo.size() + self.logged.len() * MAX_PART_OVERHEAD_BYTES
     }
 
     fn report(&mut self, positions: &[(GroupId, Position)]) {
@@ -97,7 +126,12 @@ impl Client {
             watchers,
             proxies,
             positions,
+            carried,
         } = decision;
+        let bytes = carried.iter().map(|it| it.rows.len()).sum::<usize>();
+        if bytes.max(carried.len() * MAX_PART_OVERHEAD_BYTES) > self.max_carried_bytes() {
+            return Left(std::future::ready(Ok(Verdict::Declined)));
+        }
         let named = watchers.len() + proxies.len() + reads.as_ref().map_or(0, |it| it.rivals.len());
         let has_conflicts = reads.is_some() || named > 0;
         let conflicts = has_conflicts.then(|| {
@@ -118,13 +152,14 @@ impl Client {
         let place = batch.add(|it| {
             it.conflicts += named;
             it.report(&positions);
+            it.carry(&carried);
             if gap > 0 {
                 it.gaps.resize(it.proposals.len(), 0);
                 it.gaps.push(gap);
             }
             it.propose(ticket, Some(commit))
         });
-        async move { batch.reply().await?.get(place).copied().ok_or(Unavailable) }
+        Right(async move { batch.reply().await?.get(place).copied().ok_or(Unavailable) })
     }
 
     /// Asks for an abort, and returns the outcome that stands.
@@ -228,12 +263,15 @@ impl Client {
         self.0.position.get()
     }
 
-    fn appends(&self) -> Rc<Batch<Appends>> {
+    pub(super) fn appends(&self) -> Rc<Batch<Appends>> {
         let sender = || {
             let state = self.0.clone();
             async move |appends| state.append(appends).await
         };
-        let is_full = |it: &Appends| it.proposals.len() + it.conflicts >= self.most_items();
+        let is_full = |it: &Appends| {
+            it.proposals.len() + it.conflicts >= self.most_items()
+                || it.carried_bytes() >= self.0.host.limits().piece_bytes
+        };
         self.0.appends.open(&self.0.host, is_full, sender)
     }
 
@@ -256,7 +294,11 @@ impl State {
             seen: self.seen(),
         };
         let gaps = appends.gaps;
-        let request = RefCell::new(DecideSpaced { decide, gaps });
+        let request = RefCell::new(DecideCarrying {
+            spaced: DecideSpaced { decide, gaps },
+            cargo: appends.cargo,
+            logged: appends.logged,
+        });
         let ask = async |primary: &Link| {
             sent.set(self.host.now());
             self.decide(primary, &request).await
@@ -280,15 +322,22 @@ impl State {
     async fn decide(
         &self,
         primary: &Link,
-        request: &RefCell<DecideSpaced>,
+        request: &RefCell<DecideCarrying>,
     ) -> Result<Reply<Decided>, CallError> {
         let (receipt, turn) = (self.host.random(), self.witness.get());
-        request.borrow_mut().decide.receipt = receipt;
+        request.borrow_mut().spaced.decide.receipt = receipt;
         let decided = match &*request.borrow() {
-            plain if plain.gaps.is_empty() => {
-                Either::Left(primary.call(&plain.decide, CALL_TIMEOUT))
+            carrying if self.needs_cargo(carrying) => {
+                let note_share = |(decided, share)| {
+                    self.share.set(Some(share));
+                    decided
+                };
+                Left((primary.call(carrying, CALL_TIMEOUT)).map_ok(move |it| it.map(note_share)))
             }
-            spaced => Either::Right(primary.call(spaced, CALL_TIMEOUT)),
+            DecideCarrying { spaced, .. } => Right(match spaced.gaps.is_empty() {
+                true => Left(primary.call(&spaced.decide, CALL_TIMEOUT)),
+                false => Right(primary.call(spaced, CALL_TIMEOUT)),
+            }),
         };
         let progress_at = |oracle: &Link| oracle.call(&AwaitReceipt(receipt), CALL_TIMEOUT);
         let committed = progress_at(primary);
@@ -326,6 +375,11 @@ impl State {
             .ok_or(Refusal::NotPrimary(None)))
     }
 
+    /// Whether a request has rows or reports, or this client wants to hear the budget.
+    fn needs_cargo(&self, request: &DecideCarrying) -> bool {
+        !request.cargo.parts.is_empty() || !request.logged.is_empty() || self.share.get().is_some()
+    }
+
     async fn ask(&self, request: Ask) -> Result<Vec<Option<Answer>>, Unavailable> {
         let ask = async |primary: &Link| primary.call(&request, CALL_TIMEOUT).await;
         let (reply, _) = self.ask_primary(ask).await?;
@@ -333,7 +387,7 @@ impl State {
         Ok(reply.answers)
     }
 
-    fn note_position(&self, position: Position) {
+    pub(super) fn note_position(&self, position: Position) {
         self.position.update(|it| it.max(position));
     }
 }

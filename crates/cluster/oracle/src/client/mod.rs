@@ -5,6 +5,7 @@
 //! that is only good for a name, and [`Client::ticket`] one that is only good for a ticket.
 
 mod batches;
+mod carried;
 mod continuity;
 mod decisions;
 mod regions;
@@ -27,7 +28,7 @@ pub use self::spares::SPARE_LIFE;
 use self::spares::Spares;
 use crate::lineage::{LatestTerm, PrimaryId, TermId};
 use crate::protocol::{
-    Ask, ChangeCatalog, Grant, LeapCatalog, Refusal, Reply, Second, Timestamps,
+    Ask, ChangeCatalog, Grant, LeapCatalog, Refusal, Reply, Second, Share, Timestamps,
     UnconfirmedTimestamps,
 };
 use crate::{CatalogEpoch, Stamp};
@@ -73,6 +74,9 @@ struct State {
     issuer: Cell<Option<PrimaryId>>,
     /// See [`Client::crossing_time`].
     crossing_time: Cell<Duration>,
+    /// How many rows the primary last said that it wants. It is asked only once a caller has wondered,
+    /// since it cannot say before cluster version 8.
+    share: Cell<Option<Share>>,
 }
 
 /// How many timestamps a batch asks for. The reply is the first.
@@ -103,6 +107,7 @@ impl Client {
             latest_term: OnceCell::new(),
             issuer: Cell::default(),
             crossing_time: Cell::default(),
+            share: Cell::default(),
         }))
     }
 

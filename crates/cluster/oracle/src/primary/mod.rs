@@ -1,5 +1,7 @@
 //! The oracle that issues timestamps and logs decisions, for the length of one term.
 
+mod budget;
+mod carrier;
 mod decider;
 mod issuer;
 mod tail;

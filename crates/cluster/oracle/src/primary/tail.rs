@@ -87,7 +87,13 @@ impl Tail {
 
 impl Step<'_> {
     /// `timestamp` is above all that were issued before, and nobody else has it.
-    pub fn decide(&mut self, proposal: &Proposal, timestamp: Timestamp) -> Verdict {
+    /// `admit_rows` is called only if nothing else stands in the way of a commit.
+    pub fn decide(
+        &mut self,
+        proposal: &Proposal,
+        timestamp: Timestamp,
+        admit_rows: impl FnOnce() -> bool,
+    ) -> Verdict {
         match self.outcome(proposal.ticket) {
             Some(Outcome::Forgotten) if base::planted!("commit-a-forgotten-ticket") => {}
             Some(_) if base::planted!("last-decision-wins") => {}
@@ -95,7 +101,7 @@ impl Step<'_> {
             None => {}
         }
         let record = match &proposal.commit {
-            Some(commit) => match self.judge(proposal.ticket, commit, timestamp) {
+            Some(commit) => match self.judge(proposal.ticket, commit, timestamp, admit_rows) {
                 Ok(record) => record,
                 Err(refusal) => return refusal,
             },
@@ -111,6 +117,7 @@ impl Step<'_> {
         ticket: Ticket,
         commit: &Commit,
         timestamp: Timestamp,
+        admit_rows: impl FnOnce() -> bool,
     ) -> Result<Record, Verdict> {
         if timestamp.0 <= ticket.0.0.saturating_add(commit.clearance)
             && !base::planted!("commit-below-a-later-version")
@@ -134,6 +141,10 @@ impl Step<'_> {
             && !base::planted!("ignore-the-epoch")
         {
             return Err(Verdict::OtherEpoch(Stamp::new(timestamp, self.catalog)));
+        }
+        if !admit_rows() {
+            base::rare!("oracle: a commit's rows are declined");
+            return Err(Verdict::Declined);
         }
         for &watcher in conflicts.iter().flat_map(|it| &it.watchers) {
             if watcher != ticket

@@ -23,6 +23,7 @@ pub fn tap(cluster: &Cluster, node: &Member, mut decide: impl FnMut(&[Passage]) 
         let passage = |label| match label {
             Label::Message(method) if frame.from == name => Some(Passage::Sent(method)),
             Label::Request(method, id) if frame.from == name => {
+                let method = method.plain();
                 calls.insert((frame.to.to_owned(), id), method);
                 Some(Passage::Sent(method))
             }

@@ -80,6 +80,7 @@ impl TableId {
     pub const CHANGE_LOG: Self = Self(22);
     pub const RESTORE: Self = Self(30);
     pub const COUNTER_EXTENTS: Self = Self(31);
+    pub const NOTIFICATIONS: Self = Self(35);
 }
 
 impl GroupId {

@@ -173,6 +173,10 @@ impl Scope<'_> {
         arguments: Vec<Typed>,
         signature: &Signature<Callee>,
     ) -> Bound<Vec<Expr>> {
+        let function = signature.function.declaration();
+        if let Some(version) = function.since {
+            self.resolver.require_version(version, &function.name)?;
+        }
         self.note_arguments(signature.function, &arguments, &signature.parameters);
         let pairs = arguments.into_iter().zip(&signature.parameters);
         let operands = pairs.map(|(argument, &ty)| self.convert(argument, ty));

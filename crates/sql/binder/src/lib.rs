@@ -261,6 +261,7 @@ fn work(statement: &Statement, scope: &mut Scope<'_>) -> Bound<(Work, Option<Vec
         | Statement::Prepare(_)
         | Statement::Execute(_)
         | Statement::SetConstraints(_)
+        | Statement::Notify { .. }
         | Statement::Definition(_)
         | Statement::Vacuum(_)
         | Statement::Analyze(_) => Ok((Work::Utility, None)),

@@ -346,6 +346,15 @@ impl Resolver {
         self.names.now
     }
 
+    /// See [`Namespace::require_version`]. The version never falls, so nothing need be recorded.
+    pub fn require_version(
+        &self,
+        version: base::ClusterVersion,
+        feature: impl std::fmt::Display,
+    ) -> Result<(), types::SqlError> {
+        self.names.require_version(version, feature)
+    }
+
     /// How literal dates and times are read.
     pub fn style(&self) -> Style {
         Style {

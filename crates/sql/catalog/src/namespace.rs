@@ -24,6 +24,15 @@ pub struct Namespace {
 }
 
 impl Namespace {
+    /// Refuses `feature` until the cluster has reached `version`.
+    pub fn require_version(
+        &self,
+        version: base::ClusterVersion,
+        feature: impl std::fmt::Display,
+    ) -> Result<(), types::SqlError> {
+        types::SqlError::unless_upgraded(self.cluster_version, version, feature)
+    }
+
     /// Those of the path's schemas that exist and may be used. New objects go in the first.
     pub fn schemas(&self) -> impl Iterator<Item = &Rc<Schema>> {
         let names = self.path.names().iter();

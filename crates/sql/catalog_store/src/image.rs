@@ -39,6 +39,7 @@ impl Image {
         TableId::CHANGE_LOG,
         TableId::RESTORE,
         TableId::COUNTER_EXTENTS,
+        TableId::NOTIFICATIONS,
     ];
 
     pub fn includes(table: TableId) -> bool {

@@ -70,6 +70,9 @@ pub struct SessionState {
     pub(crate) watches: RefCell<Watches>,
     pub(crate) calls: crate::execute::Calls,
     pub(crate) notices: crate::notices::Notices,
+    /// What its client is to be told between transactions. No rollback or retry touches it.
+    pub(crate) unsolicited: crate::UnsolicitedQueue,
+    pub(crate) listener: crate::notifications::Listener,
     /// The cursors that it has declared, of which those that are open live.
     pub(crate) declared: Vec<Weak<pg_catalog::OpenCursor>>,
     /// The tables and indexes under its transaction's cursors, as of the start of a definition.

@@ -5,6 +5,7 @@
 //! connection sends them between transactions: before it says that it is ready, or at once if it is idle.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::Poll;
@@ -12,11 +13,16 @@ use std::task::Poll;
 use futures_util::task::AtomicWaker;
 use types::SqlError;
 
+use crate::{Charge, Notification};
+
 /// One such message.
-#[derive(Debug, PartialEq)]
 pub enum Unsolicited {
     /// A warning about the session as a whole.
     Warning(SqlError),
+    /// A notification, with the charge for the memory that it takes while it waits.
+    Notification(Rc<Notification>, Charge),
+    /// The session has missed a message, so its connection must end with this error.
+    Dismissal(SqlError),
 }
 
 /// The queue of one session. Its clones share it.
@@ -25,24 +31,71 @@ pub struct UnsolicitedQueue(Rc<Shared>);
 
 #[derive(Default)]
 struct Shared {
-    messages: RefCell<Vec<Unsolicited>>,
+    waiting: RefCell<Waiting>,
     /// The connection, while it is idle.
     reader: AtomicWaker,
 }
 
+#[derive(Default)]
+struct Waiting {
+    /// Oldest first. A dismissal is always alone.
+    messages: VecDeque<Unsolicited>,
+    /// What the notifications among them are charged for.
+    bytes: usize,
+}
+
+impl Unsolicited {
+    fn charged_bytes(&self) -> usize {
+        match self {
+            Self::Notification(_, charge) => charge.bytes(),
+            Self::Warning(_) | Self::Dismissal(_) => 0,
+        }
+    }
+}
+
 impl UnsolicitedQueue {
+    /// A dismissal replaces all that is waiting, and nothing is queued behind it.
     pub(crate) fn push(&self, message: Unsolicited) {
-        self.0.messages.borrow_mut().push(message);
+        let mut waiting = self.0.waiting.borrow_mut();
+        if matches!(waiting.messages.front(), Some(Unsolicited::Dismissal(_))) {
+            return;
+        } else if matches!(message, Unsolicited::Dismissal(_)) {
+            *waiting = Waiting::default();
+        }
+        waiting.bytes += message.charged_bytes();
+        waiting.messages.push_back(message);
         self.0.reader.wake();
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.messages.borrow().is_empty()
+    /// Drops the waiting notifications that are not wanted.
+    pub(crate) fn retain_notifications(&self, is_wanted: impl Fn(&Notification) -> bool) {
+        let Waiting { messages, bytes } = &mut *self.0.waiting.borrow_mut();
+        messages.retain(|it| !matches!(it, Unsolicited::Notification(it, _) if !is_wanted(it)));
+        *bytes = messages.iter().map(Unsolicited::charged_bytes).sum();
     }
 
-    /// Takes all that are waiting, oldest first.
-    pub fn take(&self) -> Vec<Unsolicited> {
-        self.0.messages.take()
+    /// The memory that the waiting notifications take.
+    pub(crate) fn bytes(&self) -> usize {
+        self.0.waiting.borrow().bytes
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.waiting.borrow().messages.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Takes the oldest message.
+    pub fn pop(&self) -> Option<Unsolicited> {
+        let mut waiting = self.0.waiting.borrow_mut();
+        let message = waiting.messages.pop_front()?;
+        waiting.bytes -= message.charged_bytes();
+        if waiting.messages.is_empty() {
+            waiting.messages.shrink_to_fit();
+        }
+        Some(message)
     }
 
     /// Resolves once a message is waiting.
@@ -90,7 +143,9 @@ mod tests {
         queue.push(warning("second"));
         assert!(flag.0.load(Ordering::Relaxed));
         assert!(arrival.poll(&mut context).is_ready());
-        assert_eq!(queue.take(), [warning("first"), warning("second")]);
+        for text in ["first", "second"] {
+            assert!(matches!(queue.pop(), Some(Unsolicited::Warning(it)) if it.message == text));
+        }
         assert!(queue.is_empty());
     }
 }

@@ -250,6 +250,20 @@ impl SqlError {
             .with_hint("Ledgerline's docs/reference/sql.md lists what works and what is missing.")
     }
 
+    /// Refuses `feature` while a node of the release before `needed` could still come back.
+    pub fn unless_upgraded(
+        in_force: base::ClusterVersion,
+        needed: base::ClusterVersion,
+        feature: impl fmt::Display,
+    ) -> Result<(), Self> {
+        if in_force >= needed {
+            return Ok(());
+        }
+        let message = format!("{feature} cannot be used until the cluster's upgrade is finalized");
+        Err(Self::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+            .with_hint("Upgrade every node, and run `ledgerline upgrade finalize`."))
+    }
+
     /// Something that only a bug or damaged bytes can cause.
     pub fn internal(message: impl Into<String>) -> Self {
         Self::new(SqlState::INTERNAL_ERROR, message)

@@ -60,6 +60,8 @@ pub struct Replies {
     pub failure: Option<Failure>,
     /// The message of each notice and warning.
     pub notices: Vec<String>,
+    /// The payload of each.
+    pub notifications: Vec<String>,
     unfinished: Reply,
 }
 
@@ -88,6 +90,9 @@ impl Replies {
                 .unfinished
                 .rows
                 .push(pgclient::values(&row).expect(SOUND)),
+            Message::NotificationResponse(it) => self
+                .notifications
+                .push(it.message().expect(SOUND).to_owned()),
             Message::CopyData(line) => {
                 let line = String::from_utf8_lossy(line.data());
                 let fields = line.trim_end_matches('\n').split('\t');

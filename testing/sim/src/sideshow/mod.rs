@@ -15,6 +15,7 @@ mod locked_audits;
 mod locks;
 mod migrations;
 mod moving_keys;
+mod notifications;
 mod payments;
 mod pipelines;
 mod postings;
@@ -63,6 +64,7 @@ pub const BILLS: &[Bill] = &[
     wages::WAGES,
     tills::TILLS,
     moving_keys::MOVING_KEYS,
+    notifications::NOTIFICATIONS,
 ];
 
 /// How a sideshow is named and made.

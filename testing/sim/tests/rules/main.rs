@@ -36,6 +36,7 @@ mod locked_rows;
 mod locks;
 mod lost_locks;
 mod no_majority;
+mod notifications;
 mod oracle_log;
 mod oracle_rows;
 mod pages;

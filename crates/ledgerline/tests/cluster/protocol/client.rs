@@ -264,6 +264,10 @@ fn in_words(tag: u8, mut body: &[u8]) -> String {
     };
     match (tag, body) {
         (b'R', _) => "welcome".to_owned(),
+        (b'A', _) => format!(
+            "heard {}",
+            String::from_utf8_lossy(&body[4..body.len() - 1]).replace('\0', ":")
+        ),
         (b'K', _) => "key".to_owned(),
         (b'v', _) => format!("version 3.{}", body.get_u32() & 0xffff),
         (b'1', _) => "parsed".to_owned(),

@@ -10,6 +10,7 @@ mod copy;
 mod cursors;
 mod driver;
 mod extended;
+mod notifications;
 mod savepoints;
 mod server;
 mod session;

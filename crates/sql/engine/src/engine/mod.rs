@@ -100,6 +100,7 @@ impl Engine {
                     settings.max_held_bytes,
                 ),
                 statistics: crate::statistics::Statistics::new(host, &coordinator, &memory),
+                hub: crate::notifications::Hub::new(host, &coordinator, &memory),
                 host: host.clone(),
                 memory,
                 occupancy: Occupancy::new(host, &coordinator),

@@ -65,6 +65,7 @@ pub struct Executor {
     pub catalogs: Catalogs,
     pub statistics: crate::statistics::Statistics,
     pub occupancy: Occupancy,
+    pub(crate) hub: crate::notifications::Hub,
     pub mirrors: pg_catalog::Mirrors,
     pub settings: Settings,
     pub routines: routine::Routines,

@@ -1,4 +1,4 @@
-//! Statements that have no plan: definitions, SET CONSTRAINTS, VACUUM and ANALYZE.
+//! Statements that have no plan: definitions, SET CONSTRAINTS, NOTIFY, VACUUM and ANALYZE.
 
 use std::collections::BTreeSet;
 
@@ -32,6 +32,10 @@ impl Executor {
                 self.define(definition, session_state, txn, sink).await
             }
             Statement::SetConstraints(set) => self.set_constraints(set, session_state, txn).await,
+            Statement::Notify { channel, payload } => {
+                session_state.notify(channel, payload, &self.memory)?;
+                Ok(CommandTag::Plain("NOTIFY"))
+            }
             Statement::Vacuum(named) => self.upkeep("VACUUM", named, session_state, txn).await,
             Statement::Analyze(named) => self.upkeep("ANALYZE", named, session_state, txn).await,
             _ => {

@@ -6,8 +6,8 @@
 //!
 //! | when | what |
 //! |---|---|
-//! | before a commit | deferred checks and triggers run, which may write and may fail; cursors that need the transaction close |
-//! | after a commit | `SET` takes lasting effect; cursors `WITH HOLD` go on alone; replication slots move |
+//! | before a commit | deferred checks and triggers run, which may write and may fail; notifications are queued, and new channels subscribed to; cursors that need the transaction close |
+//! | after a commit | `SET` and `LISTEN` take lasting effect; cursors `WITH HOLD` go on alone; replication slots move |
 //! | before a rollback that was asked for | replication slots move, as in PostgreSQL |
 //! | after any rollback, or a failed commit | the session is put back by [`Undo::Rollback`](super::Undo), in `restore` |
 //!
@@ -47,24 +47,39 @@ impl Session {
 }
 
 impl SessionState {
-    /// `txn` is `None` if the transaction has touched no data, or is blind, and so has deferred nothing.
+    /// `txn` is `None` if the transaction has touched no data, or is blind.
     pub(crate) async fn before_commit(
         &self,
         executor: &Executor,
         txn: Option<&mut Transaction>,
     ) -> Result<(), Failure> {
-        if let Some(txn) = txn.filter(|_| self.deferred.borrow().has_checks()) {
-            Box::pin(executor.check_deferred(self, txn)).await?;
+        if self.deferred.borrow().has_work() {
+            Box::pin(self.do_deferred_work(executor, txn)).await?;
         }
         self.deferred.take();
         self.calls.close_cursors();
         Ok(())
     }
 
+    /// The part of [`before_commit`](Self::before_commit) that can wait for locks.
+    pub(super) async fn do_deferred_work(
+        &self,
+        executor: &Executor,
+        mut txn: Option<&mut Transaction>,
+    ) -> Result<(), Failure> {
+        if let Some(txn) = &mut txn {
+            executor.check_deferred(self, *txn).await?;
+        }
+        // Last, since a deferred trigger may notify, and since others that notify wait from here on.
+        let outbox = std::mem::take(self.deferred.borrow_mut().outbox());
+        outbox.send(executor, self, txn).await
+    }
+
     /// This cannot fail, since the transaction has committed.
     pub(crate) async fn after_commit(&self, timestamp: Option<Timestamp>) {
         self.last_commit.update(|last| timestamp.or(last));
         self.variables.commit();
+        self.listener.commit();
         self.draws.take();
         self.draft.take();
         self.calls.client_cursors.settle_held();

@@ -195,8 +195,14 @@ impl Session {
                 Ok("DISCARD SEQUENCES")
             }
             Discard(self::Discard::Temp) => Ok("DISCARD TEMP"),
-            // Pools send it whenever they take a connection back. Nothing can have been listened to.
-            Unlisten => Ok("UNLISTEN"),
+            Listen(channel) => {
+                self.session_state.listen(channel, self.engine.memory())?;
+                Ok("LISTEN")
+            }
+            Unlisten(channel) => {
+                self.session_state.unlisten(channel.as_deref());
+                Ok("UNLISTEN")
+            }
             Commit(_)
             | Rollback(_)
             | Savepoint(_)
@@ -263,6 +269,7 @@ impl Session {
         self.session_state.variables.commit();
         self.session_state.last_commit.set(None);
         self.session_state.sequences.take();
+        self.session_state.listener.clear();
         Ok("DISCARD ALL")
     }
 }

@@ -20,7 +20,8 @@ impl Session {
             let hint = "To keep it, use pg_dumpall or --create, \
                         or restore into a database that was made with LOCALE 'C'.";
             let warning = SqlError::new(SqlState::WARNING, message).with_hint(hint);
-            self.unsolicited.push(crate::Unsolicited::Warning(warning));
+            self.unsolicited()
+                .push(crate::Unsolicited::Warning(warning));
         }
     }
 }

@@ -13,7 +13,20 @@ use crate::Failure;
 
 impl Session {
     pub fn unsolicited(&self) -> &crate::UnsolicitedQueue {
-        &self.unsolicited
+        &self.session_state.unsolicited
+    }
+
+    /// Whether there may be unsolicited messages to send before its client is told that it is ready.
+    pub fn may_have_news(&self) -> bool {
+        self.state.block == Block::Idle
+            && (self.session_state.listener.is_active() || !self.unsolicited().is_empty())
+    }
+
+    /// Waits until the notifications that have committed by now are among its unsolicited messages.
+    pub async fn catch_up_on_notifications(&self) {
+        if self.session_state.listener.is_active() {
+            self.engine.executor().hub.catch_up().await;
+        }
     }
 
     /// Resolves to its last words, once it has been idle for too long or has lost an advisory lock.

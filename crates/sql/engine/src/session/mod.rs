@@ -90,8 +90,6 @@ pub struct Session {
     /// The first run of a transaction that is about to be run again, for whatever cause.
     first_run: Option<TxnId>,
     cancel: Arc<CancelFlag>,
-    /// What its client is to be told between transactions. No rollback or retry touches it.
-    unsolicited: crate::UnsolicitedQueue,
     /// Keeps its database from being dropped.
     _occupant: Option<Rc<Occupant>>,
 }
@@ -121,6 +119,8 @@ impl SessionState {
             last_commit: Default::default(),
             calls: Default::default(),
             notices: Default::default(),
+            unsolicited: Default::default(),
+            listener: Default::default(),
             locks: Default::default(),
             locks_charge: executor.memory.room_for_locks().charge().into(),
             shield: Default::default(),
@@ -178,7 +178,6 @@ impl Session {
             predecessor: None,
             first_run: None,
             cancel: Arc::default(),
-            unsolicited: Default::default(),
             _occupant: occupant,
         };
         session.warn_a_dump();
@@ -379,7 +378,7 @@ impl Session {
     }
 
     pub fn has_deferred_checks(&self) -> bool {
-        self.state.block != Block::Failed && self.session_state.deferred.borrow().has_checks()
+        self.state.block != Block::Failed && self.session_state.deferred.borrow().has_work()
     }
 
     /// The part of a commit that can wait for locks. Whoever wants to interrupt it runs it first.
@@ -388,12 +387,8 @@ impl Session {
         let block = std::mem::replace(&mut self.state.block, Block::Idle);
         self.state.savepoints.clear();
         async move {
-            if let Some(transaction) = &mut self.transaction {
-                let executor = self.engine.executor();
-                executor
-                    .check_deferred(&self.session_state, transaction)
-                    .await?;
-            }
+            let (executor, txn) = (self.engine.executor(), self.transaction.as_mut());
+            self.session_state.do_deferred_work(executor, txn).await?;
             self.state.block = block;
             Ok(())
         }

@@ -18,7 +18,7 @@ use super::speculation::SpeculationState;
 use super::statements::Statements;
 use super::{Block, Session};
 use crate::effects::Mark;
-use crate::execute::{LogPlace, SavedCalls, Sequences};
+use crate::execute::{Deferred, LogPlace, SavedCalls, Sequences};
 use crate::replication::SlotPositions;
 use crate::variables::Variables;
 use crate::{Cause, Failure, SessionState};
@@ -51,6 +51,8 @@ pub struct Checkpoint {
     variables: Variables,
     sequences: Rc<Sequences>,
     preparations: Preparations,
+    /// A `LISTEN` takes no snapshot, and so may come before the checkpoint.
+    deferred: Deferred,
     calls: SavedCalls,
 }
 
@@ -78,6 +80,7 @@ impl Session {
             variables: self.session_state.variables.clone(),
             sequences: self.session_state.sequences.borrow().clone(),
             preparations: self.session_state.draft.borrow().preparations().clone(),
+            deferred: self.session_state.deferred.borrow().clone(),
             calls: self.session_state.calls.save(),
         })
     }
@@ -117,8 +120,6 @@ impl Session {
             // These last as long as the connection.
             engine: _,
             cancel: _,
-            // Nothing takes these back.
-            unsolicited: _,
             _occupant,
         } = self;
         match undo {
@@ -215,11 +216,14 @@ impl SessionState {
             draws,
             blind_draws,
             deferred: _,
-            draft,
-            watches,
+            draft: _,
+            watches: _,
             calls: _,
             replication: _,
             notices,
+            listener: _,
+            // Nothing takes these back.
+            unsolicited: _,
             // No rollback undoes these. `effects` knows when that forbids a retry.
             locks: _,
             locks_charge: _,
@@ -260,9 +264,7 @@ impl SessionState {
                 variables.become_again(&checkpoint.variables);
                 notices.truncate(0);
                 *sequences.borrow_mut() = checkpoint.sequences.clone();
-                draft.replace(Draft::after(&checkpoint.preparations));
                 draws.borrow_mut().take_back();
-                watches.borrow_mut().last_savepoint = checkpoint.savepoints.last_set();
             }
             Undo::Rollback => {
                 variables.roll_back();
@@ -308,8 +310,14 @@ impl SessionState {
             Undo::RetryTransaction(..) | Undo::Rollback => {
                 self.deferred.take();
                 self.draft.take();
+                self.listener.roll_back();
                 self.watches.borrow_mut().clear();
             }
+        }
+        if let Undo::RetryTransaction(checkpoint, _) = undo {
+            self.deferred.replace(checkpoint.deferred.clone());
+            self.draft.replace(Draft::after(&checkpoint.preparations));
+            self.watches.borrow_mut().last_savepoint = checkpoint.savepoints.last_set();
         }
     }
 }

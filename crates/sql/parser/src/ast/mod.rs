@@ -50,6 +50,10 @@ pub enum Statement {
     Delete(Box<Delete>),
     Merge(Box<Merge>),
     SetConstraints(SetConstraints),
+    Notify {
+        channel: String,
+        payload: String,
+    },
     Call(Box<Call>),
     /// With its body, which is in PL/pgSQL.
     Do(String),
@@ -80,6 +84,7 @@ impl Statement {
             | Self::Execute(_)
             | Self::Select(_)
             | Self::SetConstraints(_)
+            | Self::Notify { .. }
             | Self::Call(_)
             | Self::Do(_)
             | Self::CopyOut(_)

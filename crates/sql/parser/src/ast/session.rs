@@ -30,7 +30,9 @@ pub enum SessionStatement {
     Deallocate(String),
     DeallocateAll,
     Discard(Discard),
-    Unlisten,
+    Listen(String),
+    /// `None` for `*`.
+    Unlisten(Option<String>),
 }
 
 /// What follows the end of a block.

@@ -247,7 +247,15 @@ fn statement(node: NodeEnum, text: &str) -> Parsed<Statement> {
         NodeEnum::PrepareStmt(prepare) => Statement::Prepare(session::prepare(*prepare, text)?),
         NodeEnum::ExecuteStmt(execute) => Statement::Execute(session::execute(execute)?),
         NodeEnum::DeallocateStmt(deallocate) => Statement::Session(session::deallocate(deallocate)),
-        NodeEnum::UnlistenStmt(_) => Statement::Session(SessionStatement::Unlisten),
+        NodeEnum::ListenStmt(it) => Statement::Session(SessionStatement::Listen(it.conditionname)),
+        NodeEnum::UnlistenStmt(it) => {
+            let channel = Some(it.conditionname).filter(|it| !it.is_empty());
+            Statement::Session(SessionStatement::Unlisten(channel))
+        }
+        NodeEnum::NotifyStmt(it) => Statement::Notify {
+            channel: it.conditionname,
+            payload: it.payload,
+        },
         NodeEnum::DiscardStmt(discard) => Statement::Session(session::discard(discard)?),
         other => Statement::Definition(Box::new(definition::definition(other, text)?)),
     })

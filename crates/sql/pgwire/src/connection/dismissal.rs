@@ -125,7 +125,7 @@ impl Connection<'_> {
 fn only_tidies(prepared: &Prepared) -> bool {
     use SessionStatement::{Deallocate, DeallocateAll, Discard, ResetAll, Unlisten};
     match prepared.statement() {
-        Statement::Session(Deallocate(_) | DeallocateAll | Discard(_) | ResetAll | Unlisten)
+        Statement::Session(Deallocate(_) | DeallocateAll | Discard(_) | ResetAll | Unlisten(_))
         | Statement::Cursor(CursorStatement::CloseAll) => true,
         Statement::Select(_) => prepared.is_spelled("SELECT pg_advisory_unlock_all()"),
         _ => false,

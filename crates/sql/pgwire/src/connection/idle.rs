@@ -27,7 +27,7 @@ impl Connection<'_> {
             match self.next_event().await {
                 Event::Batch(batch) => return batch,
                 Event::Unsolicited => {
-                    self.write_unsolicited();
+                    Box::pin(self.write_unsolicited()).await?;
                     Box::pin(self.seat.unless_expelled(self.output.flush())).await?;
                 }
                 Event::Dismissed(last_words) => return Box::pin(self.linger(last_words)).await,
@@ -56,18 +56,29 @@ impl Connection<'_> {
         or(dismissed, or(reading, unsolicited)).await
     }
 
-    /// Moves the session's unsolicited messages to the output, unless it is in a transaction. No retry
-    /// can reach back past this, since none outlasts its batch.
-    pub(super) fn write_unsolicited(&mut self) {
-        if self.session.block() != Block::Idle {
-            return;
-        }
-        for message in self.session.unsolicited().take() {
+    /// Precedes saying that it is ready. Applications expect a notification that has committed to be
+    /// heard by the listener's next query.
+    pub(super) async fn tell_news(&mut self) -> Result<(), Error> {
+        self.session.catch_up_on_notifications().await;
+        self.write_unsolicited().await
+    }
+
+    /// Moves the messages that are now waiting to the output. The session must be between transactions.
+    /// No retry can reach back past this, since none outlasts its batch.
+    async fn write_unsolicited(&mut self) -> Result<(), Error> {
+        self.output.replies.encoding = self.session.encoding();
+        let queue = self.session.unsolicited().clone();
+        for message in std::iter::from_fn(|| queue.pop()).take(queue.len()) {
+            let replies = &mut self.output.replies;
             match message {
-                Unsolicited::Warning(warning) => {
-                    self.output.replies.report(Severity::Warning, &warning)
-                }
+                Unsolicited::Warning(warning) => replies.report(Severity::Warning, &warning),
+                Unsolicited::Notification(it, _charge) => replies.notification(&it),
+                Unsolicited::Dismissal(error) => return Err(Error::Fatal(error)),
+            }
+            if self.output.is_full() {
+                self.seat.unless_expelled(self.output.flush()).await?;
             }
         }
+        Ok(())
     }
 }

@@ -162,6 +162,9 @@ impl<'a> Connection<'a> {
 
     async fn serve_batches(&mut self) -> Result<Infallible, Error> {
         self.output.replies.names_arrays_of_domains = self.session.names_arrays_of_domains();
+        if self.session.may_have_news() {
+            Box::pin(self.tell_news()).await?;
+        }
         self.say_ready();
         let (observer, turn) = (Observer::default(), self.turn.clone());
         loop {
@@ -235,11 +238,10 @@ impl<'a> Connection<'a> {
                 Err(ending) => return Err(ending),
             }
         }
-        self.end_batch();
-        Ok(())
+        self.end_batch().await
     }
 
-    fn end_batch(&mut self) {
+    async fn end_batch(&mut self) -> Result<(), Error> {
         (self.is_admitted, self.blind_wait) = (false, None);
         self.turn.set(None);
         self.session.note_answered();
@@ -247,9 +249,13 @@ impl<'a> Connection<'a> {
         // Even when empty, a batch shares the input's buffer, and would keep it from being reused.
         self.progress.batch = Batch::default();
         if self.progress.owes_ready {
+            if self.session.may_have_news() {
+                Box::pin(self.tell_news()).await?;
+            }
             self.say_ready();
         }
         self.charge.set(self.held_bytes());
+        Ok(())
     }
 
     fn held_bytes(&self) -> usize {
@@ -336,7 +342,6 @@ impl<'a> Connection<'a> {
     fn say_ready(&mut self) {
         self.close_portals_if_idle();
         self.output.replies.encoding = self.session.encoding();
-        self.write_unsolicited();
         let replies = &mut self.output.replies;
         let report = |name: &str, text: &str| replies.parameter_status(name, text);
         self.session.report_variables(&mut self.reported, report);

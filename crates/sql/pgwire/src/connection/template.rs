@@ -125,7 +125,7 @@ impl Connection<'_> {
         at.batches_ahead += 1;
         if std::mem::take(&mut at.owes_ready) {
             // Only the plain path sends what must precede it, which no retry may take back.
-            let has_news = !self.session.unsolicited().is_empty();
+            let has_news = self.session.may_have_news();
             Unexpected::unless(self.session.has_reported(&self.reported) && !has_news)?;
             self.output.replies.ready(Block::Idle);
         }

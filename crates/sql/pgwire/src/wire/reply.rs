@@ -103,6 +103,15 @@ impl Replies {
         });
     }
 
+    pub fn notification(&mut self, notification: &engine::Notification) {
+        let encoding = self.encoding;
+        self.message(b'A', |out| {
+            out.put_i32(notification.sender);
+            put_string_in(encoding, out, &notification.channel);
+            put_string_in(encoding, out, &notification.payload);
+        });
+    }
+
     pub fn ready(&mut self, block: Block) {
         let status = match block {
             Block::Idle => b'I',

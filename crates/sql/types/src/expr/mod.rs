@@ -166,7 +166,8 @@ impl Operation {
             Self::Function(function, _) => function.returns_set(),
             Self::Service(Service::Routine(call)) => call.returns_set,
             Self::Service(Service::Replication(it)) => it.returns_set(),
-            other => other == Self::Service(Service::TransitionRows),
+            Self::Service(Service::TransitionRows | Service::ListeningChannels) => true,
+            _ => false,
         }
     }
 

@@ -68,6 +68,8 @@ pub enum Service {
     ClientAddress,
     ClientPort,
     Replication(Replication),
+    Notify,
+    ListeningChannels,
 }
 
 /// Its operands are one for each input. If any input is polymorphic, a record of nulls follows that
@@ -146,6 +148,7 @@ impl Service {
             Self::Advisory(_) | Self::UnlockAll | Self::Sleep => false,
             Self::RowKey | Self::Random | Self::RandomUuid | Self::RandomBytes => false,
             Self::TransitionRows | Self::TriggerDepth => false,
+            Self::Notify | Self::ListeningChannels => false,
             Self::Statistics(_) | Self::Replication(_) => false,
         }
     }
@@ -173,7 +176,8 @@ impl Service {
             Self::Statistics(statistic) => statistic.volatility(),
             Self::Replication(Replication::PublishedTables) => Volatility::Stable,
             Self::Replication(_) => Volatility::Volatile,
-            Self::CheckIndex => Volatility::Volatile,
+            Self::ListeningChannels => Volatility::Stable,
+            Self::CheckIndex | Self::Notify => Volatility::Volatile,
             Self::Random | Self::RandomUuid | Self::RandomBytes => Volatility::Volatile,
             Self::Routine(call) if call.is_volatile => Volatility::Volatile,
             Self::Routine(_) | Self::TransitionRows | Self::TriggerDepth => Volatility::Stable,

@@ -67,6 +67,8 @@ pub struct Declaration {
     pub within_group: bool,
     /// The extension that it belongs to, if any.
     pub extension: Option<&'static str>,
+    /// The cluster version that it needs, unless every node has it.
+    pub since: Option<base::ClusterVersion>,
     /// Operands that follow those that are written.
     pub implied: Vec<crate::Expr>,
     /// Whose rules it follows, if it depends on a locale. See [`super::Function::in_locale`].
@@ -160,6 +162,7 @@ pub(super) fn parse(text: &str) -> Vec<Declaration> {
             returns,
             columns: columns.clone(),
             extension: None,
+            since: None,
             implied: Vec::new(),
             with_types: notes.contains("types"),
             with_now: notes.contains("now"),

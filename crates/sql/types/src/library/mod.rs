@@ -25,6 +25,7 @@ mod like;
 mod locks;
 mod mathematics;
 mod networks;
+mod notifications;
 mod numbers;
 mod pictures;
 pub(crate) mod placement;
@@ -39,14 +40,16 @@ mod times;
 
 use std::sync::{Arc, LazyLock};
 
-use base::HashMap;
+use base::{ClusterVersion, HashMap};
 
 pub(crate) use self::arguments::Arguments;
 use self::declaration::Declaration;
 pub use self::function::{Function, Rows};
 use crate::{AggregateFunction, Operation, Service, SqlError, Type, Value};
 
-const FAMILIES: &[fn(&mut Library)] = &[
+type Define = fn(&mut Library);
+
+const FAMILIES: &[Define] = &[
     aggregates::define,
     arrays::define,
     bits::define,
@@ -75,12 +78,19 @@ const FAMILIES: &[fn(&mut Library)] = &[
     extensions::define,
 ];
 
+/// Those that a node which runs an earlier version could not decode. They come last, so that the others keep their OIDs.
+const LATER_FAMILIES: &[(ClusterVersion, Define)] = &[(ClusterVersion::V8, notifications::define)];
+
 /// The longest text that an expression may build, so that a short query cannot exhaust a shard.
 const MAX_BUILT_BYTES: usize = 16 << 20;
 
 static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     let mut library = Library::default();
     FAMILIES.iter().for_each(|define| define(&mut library));
+    for (version, define) in LATER_FAMILIES {
+        library.since = Some(*version);
+        define(&mut library);
+    }
     library.add_twins();
     library
 });
@@ -98,6 +108,7 @@ pub(crate) struct Library {
     /// What is said of each function that is declared from now on.
     extension: Option<&'static str>,
     implied: Vec<crate::Expr>,
+    since: Option<ClusterVersion>,
 }
 
 struct Definition {
@@ -210,6 +221,7 @@ impl Library {
     fn add(&mut self, text: &str, body: &Body) {
         for mut declaration in declaration::parse(text) {
             (declaration.extension, declaration.implied) = (self.extension, self.implied.clone());
+            declaration.since = self.since;
             let name = declaration.name.clone();
             let function = self.register(declaration, body.clone());
             let qualified = self.extension.map(|it| format!("{it}.{name}"));

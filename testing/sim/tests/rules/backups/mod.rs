@@ -75,6 +75,28 @@ fn restored(
 }
 
 #[test]
+fn what_only_sessions_need_is_in_no_backup_and_no_feed() {
+    let repository = with_cluster(async |_, cluster, operator| {
+        let schema =
+            "CREATE TABLE kept (id int PRIMARY KEY); CREATE PUBLICATION everything FOR ALL TABLES";
+        let mut session = client(cluster, schema).await;
+        let slot = "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')";
+        session.execute(slot).await.unwrap();
+        let work = "INSERT INTO kept VALUES (1); NOTIFY news, 'secret'";
+        session.execute(work).await.unwrap();
+        let kinds = "SELECT get_byte(data, 0) FROM pg_logical_slot_peek_binary_changes(\
+                     'feed', NULL, NULL, 'proto_version', '1', 'publication_names', 'everything')";
+        let kinds = session.execute(kinds).await.unwrap().integers().concat();
+        assert_eq!(kinds, b"BRIC".map(i64::from));
+        back_up(&operator).await
+    });
+    assert_eq!(restored(&repository, None, "TABLE kept"), [[1]]);
+    let bytes = Vec::from_iter(repository.files().values().flatten().copied());
+    let has = |word: &[u8]| bytes.windows(word.len()).any(|it| it == word);
+    assert!(has(b"everything") && !has(b"secret"));
+}
+
+#[test]
 fn a_backup_has_both_halves_of_a_transfer_that_one_shard_has_yet_to_finish() {
     prove(&["back-up-only-what-is-stored"], |bug| {
         let (sim, mut settings) = (Sim::new(0), node::Settings::default());

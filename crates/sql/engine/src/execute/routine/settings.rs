@@ -1,4 +1,4 @@
-//! SET, RESET and SHOW inside a routine.
+//! SET, RESET, SHOW, LISTEN and UNLISTEN inside a routine.
 
 use std::rc::Rc;
 
@@ -43,6 +43,10 @@ impl Nest<'_> {
                 *scope,
             )?,
             SessionStatement::Reset(name) => set(name, None, SetScope::Session)?,
+            SessionStatement::Listen(channel) => {
+                self.session_state.listen(channel, &self.executor.memory)?
+            }
+            SessionStatement::Unlisten(channel) => self.session_state.unlisten(channel.as_deref()),
             SessionStatement::Show(name) => {
                 rows = Rows::just(vec![self.session_state.variables.show(name)?.into()]);
                 Rc::make_mut(&mut description).columns = Some(vec![ResultColumn::new(

@@ -138,8 +138,10 @@ impl Services<'_> {
             | Service::SequenceRow
             | Service::Sleep
             | Service::TransitionRows
+            | Service::ListeningChannels
             // `session::restore` undoes what these do.
             | Service::NextValue
+            | Service::Notify
             | Service::Routine(_)
             // These note an `Effect` for whatever that cannot undo.
             | Service::SetValue
@@ -267,6 +269,10 @@ impl Context<'_> {
                 }
                 Ok(answers)
             }
+            Service::Notify => Ok(calls
+                .iter()
+                .map(|it| self.notify(it))
+                .collect::<Result<_, _>>()?),
             Service::Sleep => {
                 let seconds = calls.iter().filter_map(|call| sleep_seconds(&call[0]));
                 let span = Duration::from_secs_f64(seconds.sum::<f64>().min(MAX_SLEEP_SECONDS));
@@ -283,6 +289,12 @@ impl Context<'_> {
 
             _ => Err(unanswered().into()),
         }
+    }
+
+    fn notify(&self, call: &Row) -> Result<Value, SqlError> {
+        let [channel, payload] = [0, 1].map(|it| call[it].as_text().unwrap_or(""));
+        (self.session_state).notify(channel, payload, &self.executor.memory)?;
+        Ok(advisory::void())
     }
 }
 

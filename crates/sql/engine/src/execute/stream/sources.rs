@@ -192,6 +192,10 @@ impl Expansion {
                     rest = rows.take_rest();
                     Box::new(rows.into_iter().map(Ok))
                 }
+                Some(Operation::Service(types::Service::ListeningChannels)) => {
+                    let names = cx.session_state.listener.channel_names();
+                    Box::new(names.into_iter().map(|it| Ok(vec![it])))
+                }
                 Some(operation @ Operation::Service(types::Service::Replication(it))) => {
                     let rows = Box::pin(cx.replication_rows(it, values)).await?;
                     let rows = Box::new(rows.into_iter().map(Ok));

@@ -1,4 +1,4 @@
-//! The checks of foreign keys and the triggers that a transaction has put off, and SET CONSTRAINTS.
+//! The checks of foreign keys, the triggers and the notifications that a transaction has put off, and SET CONSTRAINTS.
 //!
 //! A check asks only whether a child has no parent now. So one whose cause has since been undone,
 //! or rolled back, simply passes.
@@ -21,6 +21,7 @@ use types::SqlError;
 use crate::execute::firing::Firing;
 use crate::execute::firing_list::FiringList;
 use crate::execute::{Context, Executor, Run};
+use crate::notifications::Outbox;
 use crate::{Charge, CommandTag, Failure, SessionState};
 
 /// Cheap to clone, for a savepoint.
@@ -36,6 +37,7 @@ struct State {
     bytes: usize,
     /// Those that have been taken from the queue, and wait for the triggers before them.
     due: imbl::Vector<Weak<Lot>>,
+    outbox: Outbox,
 }
 
 #[derive(Clone, Default)]
@@ -76,6 +78,19 @@ impl Deferred {
         own.map_or(0, |own| {
             size_of::<[usize; 2]>() * (own.queue.lots.len() + own.named.len())
         })
+    }
+
+    /// Whether anything must be done before the commit.
+    pub fn has_work(&self) -> bool {
+        self.has_checks() || self.has_outbox()
+    }
+
+    pub(crate) fn has_outbox(&self) -> bool {
+        self.0.as_ref().is_some_and(|it| !it.outbox.is_empty())
+    }
+
+    pub(crate) fn outbox(&mut self) -> &mut Outbox {
+        &mut self.state().outbox
     }
 
     pub fn has_checks(&self) -> bool {

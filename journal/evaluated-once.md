@@ -57,6 +57,19 @@ After the changes above, 17 of 700 still did:
 | PostgreSQL stops a top-level `AND` at a null, and folds calls away around a routine's null variable | the search now avoids both, since they depend on its plan |
 
 About a hundred statements written by hand then found what the grammar lacked. A window's `ROWS f() PRECEDING` was evaluated for each row, so frames had different widths. It is now bound as a subquery.
-The fraction of a percentile is still evaluated for each row, though only one of its values is used.
+
 
 For the second row of the table, keeping answers by their arguments' values looked simpler, but two outer rows with equal values would then have shared one payment.
+
+## The places that do not evaluate once for each row
+
+| place | PostgreSQL's count | how it is met |
+|---|---|---|
+| a window function's argument | once for each value that is needed; a moving frame starts again | The window operator evaluates a volatile argument itself. A rewrite into `CASE` over `lag(true)` would have served `lag`, but no aggregate |
+| a percentile's fraction | once for each group | The group's values are collected, and a subquery over them takes the percentile. That needed no new function at the shards |
+| `f() < ANY (subquery)` | for each row of the subquery, until one settles it | The comparison moves into the subquery. Leaving it in the subquery's `test` would have hidden a volatile call from the planner |
+| `pg_typeof(f()::domain)` | once | A record of the value and the answer. `CASE` was tried first, and refused `unnest` |
+| a domain's check of `'{1,2}'` | once, as it is read | The check that is made before the statement is the only one. The first try lost it altogether in PL/pgSQL's shortcut for plain expressions |
+| grouping sets | once for each sort that its plan makes | Unchanged. When PostgreSQL hashes the sets, as it does by default where it can, the counts agree |
+
+`count(*)` over `jsonb_populate_recordset` skipped a domain's check because unread columns are pruned. So it also skipped every field's input function, as did `jsonb_to_recordset`. The record is now made by an operator that no plan prunes.

@@ -43,6 +43,19 @@ Nothing stored says which release generated a value. And PostgreSQL keeps stored
 
 This is the one part that waits for finalizing, since it changes rows and stores a mark. New tables are born with the mark. If the rewrite is refused, the table is marked all the same: otherwise every thread would shut it again at every start.
 
+**That choice was reversed before the release.** It could destroy a right value, and an upgrade must not destroy what it cannot prove wrong. A value follows from its row alone only if its expression calls no user's function,
+and the old rules concerned nothing else. So the rewrite was deleted. The same comparison now logs each column that differs, with the `UPDATE` that computes it again.
+
+## Expressions that 0.4.1 stored incompletely
+
+| what was stored | options | chosen |
+|---|---|---|
+| `(NULL::pair).x`, without the type | Rewrite it to a null in the migration, or print it as one | Printing. It holds before any renewal has run, and an index on such an expression still matches its query |
+| `f() IS NULL`, as one call for each field | It can only be rewritten, and only at version 8, which has `RowIsNull` | One transaction for each database, over every stored expression |
+
+The second is stored just as `(f()).a IS NULL AND (f()).b IS NULL` is. An old definition is taken for the short form if it names every field in order. A new one must not be, and domains and parameters have no `is_renewed`.
+So the binder marks the row of a field that is written, twice, because 0.4.1 marked some rows once. Writing the fixture also showed that a field of a function's `OUT` parameters was printed as `.f1`, in every release.
+
 ## What went wrong on the way
 
 - **Raising the oldest version changed how the map's log is applied.** A map that names no version is at the build's oldest, and `Upgrade(7)` was applied only if it was above the map's version. The new build would have skipped the entry that 0.4.1 had applied.

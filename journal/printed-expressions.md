@@ -44,7 +44,7 @@ Reading its output showed one more, which values alone do not show: `bigint DEFA
 | option | verdict |
 |---|---|
 | Record a type on every constant and call | It would end the guessing, but changes stored bytes and every match on a constant, and does nothing for definitions that are already stored |
-| **Correct the printer, and add a mark only where it cannot know** | Built. Definitions of 0.4.1 print rightly too, except for a field of a null composite constant |
+| **Correct the printer, and add a mark only where it cannot know** | Built. Definitions of 0.4.1 print rightly too. A field of a null composite constant, whose type they lack, is printed as a null |
 
 An integer in a place that wants an `xid8` must be an `xid8`, since no cast leads there. Among overloads that share an operation, the printer takes the one whose parameters suit the operands.
 A null test of a whole row is printed as `IS [NOT] DISTINCT FROM NULL`.

@@ -80,12 +80,14 @@ Before this, a transaction that only read never moved its snapshot. Moving it op
   `forget-earlier-statements-reads` now needs a commit during the statement, which its story stages.
 - The workload first wrote `id = 2 * 0`, which the checker took for row 2, so it found no cause for a right `40001`.
 - A story expected an audit to go on for seconds without any oracle. It cannot, and could not before: its privileges must be confirmed again.
+- `nextval` was allowed at first. But no rollback undoes it, so `CASE WHEN NOT EXISTS (..) THEN nextval(..) END` acted on a stale read. It is now refused, as `setval` was.
+- "Relation does not exist" did not mark the transaction, though a client or a handler can act on it. A failure to bind now does, even at a Parse, if a definition since the snapshot might have prevented it.
+  The first try counted any definition at all, and random queries beside another client's `CREATE TABLE` then got needless `40001`s.
 
 ## What stays silent
 
 - A read that was current when it was made, and changes afterwards. That is so in PostgreSQL too.
-- A stale transaction that only reads, and then acts outside the database. `nextval` is allowed as well.
-- An error such as "relation does not exist", for a table that was created after the snapshot, does not mark the transaction.
+- A stale transaction that only reads, and then acts outside the database.
 - Rows that a cursor gives are as of its opening, however late they are fetched.
 
 ## Tests

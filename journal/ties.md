@@ -40,8 +40,18 @@ A wrong guess: that any equality fixes a column for the choice of index. `k.id =
 
 Eleven queries of these shapes were explained on 0.4.1 and afterwards, over 40,000 entries. Each reads by the same index. Two gained a sort of a few rows: the join to `items`, and a `LIMIT 1` with no order and no index. None was timed.
 
+## One choice in two places
+
+Two uses of a view with an unordered `LIMIT` chose different rows. So did two uses of any view that chooses, in a `UNION` or an `EXCEPT`.
+
+| option | verdict |
+|---|---|
+| Order every unordered `LIMIT` | A batched delete would read its whole table for each batch |
+| Compute such a view once, as a common table | No sort, but unread columns would be computed, and volatile ones shared |
+| **Break all ties, in a statement that has two choosing operators over the same tables and conditions** | Built, in `binder/src/query/repeats.rs`. It also covers a text that is written twice. Only the limits that repeat each other gain a sort |
+
 ## What remains
 
 - A sum of floating-point values may still differ in its last bits from one run to the next, and `min` or `GROUP BY` may show either of `1.0` and `1.00`.
-- A `LIMIT` with no `ORDER BY` is left alone unless it is correlated, so that batches stay cheap. Two calls of a routine, or two uses of a view, may then choose different rows.
+- A `LIMIT` with no `ORDER BY` is left alone unless it is correlated or repeated, so that batches stay cheap. Two calls of a routine may then choose different rows.
 - Two separate statements of a client may choose differently, as may rows that a locking clause picks.

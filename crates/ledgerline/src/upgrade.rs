@@ -16,7 +16,10 @@ pub enum Command {
 pub fn run(Command::Finalize(target): Command) -> anyhow::Result<()> {
     say(
         match target.ask(async |admin| Ok(admin.finalize().await?))? {
-            Finalized::Raised(version) => format!("the cluster is now at version {version}"),
+            Finalized::Raised(version) => format!(
+                "the cluster is now at version {version}\n\
+                 hint: if it ever ran 0.4.0, search the coordinators' logs for \"generated column\""
+            ),
             Finalized::Already(version) => format!(
                 "the cluster is at version {version}, and no node that is up supports a later one"
             ),

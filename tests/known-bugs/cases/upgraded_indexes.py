@@ -1,5 +1,6 @@
 """Indexes, generated columns, defaults and checks that were stored below cluster version 7 are renewed by themselves."""
 
+import re
 import subprocess
 
 from rig import case, expect
@@ -8,6 +9,7 @@ from upgraded_bodies import finalize, open_old, unpack
 
 # The functions f0 to f11 of `formats/old-definitions.sql` were true in 0.4.0, and are false in PostgreSQL.
 MISTAKES = range(12)
+UPDATE = "UPDATE public.generated SET n = n"
 
 
 def expect_rebuilt_indexes(db):
@@ -23,20 +25,33 @@ def generated(db):
     return values
 
 
-def expect_regenerated_values(db):
-    until(lambda: not any(generated(db)), 30)
-    expect(not any(generated(db)), f"the columns have {generated(db)}")
+def advice(db):
+    """Each generated column that the coordinators' logs name, with the statement that computes it again."""
+    logs = "".join(db.log(it["name"]) for it in db.nodes("coordinator"))
+    return set(re.findall(r"generated column (\S+) .* run: (UPDATE \S+ SET \S+ = \S+)", logs))
+
+
+def expect_named_values(db):
+    """Each column that holds a wrong value keeps it, and is named with a statement that corrects it."""
+    columns = [f"g{at}" for at in range(11)] + ["called"]
+    wanted = {(it, UPDATE) for it in columns}
+    expect(all(generated(db)), f"the columns have {generated(db)}")
+    until(lambda: wanted <= advice(db), 30)
+    expect(wanted <= advice(db), f"the logs lack {wanted - advice(db)}")
+    expect(all(generated(db)), f"the columns have {generated(db)}")
+    db.session(dbname="mistakes")(UPDATE)
+    expect(not any(generated(db)), f"the columns have {generated(db)} after the update")
 
 
 @case("wrong", coordinators=1, control=False)
-def indexes_are_rebuilt_before_finalizing_and_generated_values_after(db):
-    """From a finalized 0.4.1. Until the upgrade is finalized no stored value changes, so that it can be taken back."""
+def indexes_are_rebuilt_before_finalizing_and_wrong_generated_values_are_named_after(db):
+    """From a finalized 0.4.1."""
     open_old(db)
     expect_rebuilt_indexes(db)
     expect(all(generated(db)), "a stored value has changed before finalizing")
     expect(db.session(dbname="mistakes")("INSERT INTO generated VALUES (2) RETURNING g0 = f0(n)") == [(True,)], "a new row differs from the call")
     finalize(db)
-    expect_regenerated_values(db)
+    expect_named_values(db)
 
 
 @case("wrong", coordinators=1, control=False)
@@ -44,7 +59,7 @@ def data_directories_of_version_6_are_renewed_too(db):
     open_old(db, "definitions-6")
     finalize(db)
     expect_rebuilt_indexes(db)
-    expect_regenerated_values(db)
+    expect_named_values(db)
 
 
 @case("wrong", control=False)
@@ -52,7 +67,7 @@ def a_backup_of_version_6_is_renewed_once_it_is_restored(db):
     must(db.command("restore", "--from", unpack(db, "definitions-6") / "backup"))
     db.session(1, dbname="mistakes")("TABLE t")
     expect_rebuilt_indexes(db)
-    expect_regenerated_values(db)
+    expect_named_values(db)
 
 
 @case("wrong", coordinators=1, control=False)
@@ -109,7 +124,7 @@ def a_duplicate_stops_only_its_own_tables_renewal_and_is_named(db):
 
     def is_named():
         errors = [it for it in db.log("coordinator-1").splitlines() if "23505" in it]
-        return all(any(name in it for it in errors) for name in ("by_eighth", "generated_part_key"))
+        return any("by_eighth" in it for it in errors) and ("part", UPDATE) in advice(db)
 
     until(is_named, 30)
     expect(is_named(), db.log("coordinator-1")[-600:])
@@ -127,7 +142,7 @@ def generated_values_outlast_a_change_to_their_function(db):
     must(db.restart("coordinator-1"))
     # One thread finishes tables in the order in which it has loaded them.
     db.session(dbname="replaced")("TABLE bills")
-    expect_regenerated_values(db)
+    until(lambda: generated(db) and advice(db), 30)
     found = db.session(dbname="replaced")("SELECT bills.fee, new_bills.fee FROM bills, new_bills")
     expect(found == [(2, 2)], found)
 

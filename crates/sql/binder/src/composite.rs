@@ -280,7 +280,8 @@ impl Scope<'_> {
         record: &Expression,
         name: Option<&str>,
     ) -> Bound<Vec<(Typed, ResultColumn)>> {
-        let (written, record) = (record, self.bind(record)?);
+        let (written, mut record) = (record, self.bind(record)?);
+        self.mark_field_as_written(&mut record);
         let mut fields = self.fields_named(&record, name)?;
         // Aliases for a relation's columns do not hide the names that its row's type has for them.
         if let (Some([]), Some(ty @ Type::Composite(_))) = (fields.as_deref(), record.ty) {

@@ -66,7 +66,13 @@ impl Scope<'_> {
         } else {
             self.inputs.checks.push(input.clone());
         }
-        Ok(input)
+        // A check that has effects must not be made again for each row.
+        Ok(
+            match self.inputs.are_checks_made && self.is_unrepeatable(&input) {
+                true => input.without_guards(),
+                false => input,
+            },
+        )
     }
 }
 

@@ -38,6 +38,8 @@ pub struct Inputs {
     pub variables: Vec<usize>,
     /// See [`crate::BoundStatement::input_checks`].
     pub checks: Vec<Expr>,
+    /// Whether those will be made. They are not for the arguments of `EXECUTE`, nor for a definition's text.
+    pub are_checks_made: bool,
     /// See [`crate::Description::interval_fields`].
     pub interval_fields: std::collections::BTreeMap<usize, (Type, types::Modifier)>,
 }
@@ -57,6 +59,7 @@ impl Inputs {
             environment: None,
             variables: Vec::new(),
             checks: Vec::new(),
+            are_checks_made: false,
             interval_fields: Default::default(),
         }
     }

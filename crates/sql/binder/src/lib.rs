@@ -142,6 +142,7 @@ fn bind_with(
     mut inputs: Inputs,
     bind: &impl Fn(&mut Scope<'_>) -> Bound<(Work, Option<Vec<ResultColumn>>)>,
 ) -> Bound<BoundStatement> {
+    inputs.are_checks_made = true;
     let mut scope = Scope::new(names, &mut inputs);
     let (mut work, mut columns) =
         bind(&mut scope).map_err(|it| type_name::name_types(names, it))?;

@@ -27,15 +27,9 @@ impl Scope<'_> {
     /// A stored expression has no way to say that, and is left as it is. Its binder must refuse a
     /// value that [is unrepeatable](Self::is_unrepeatable), or find a form that reads it once.
     pub fn share(&mut self, value: Expr) -> Expr {
-        match self.is_costly_to_repeat(&value) || value.contains(&Operation::returns_set) {
-            true => self.share_always(value),
-            false => value,
-        }
-    }
-
-    /// Like [`share`](Self::share), even for a value that calls nothing.
-    pub fn share_always(&mut self, value: Expr) -> Expr {
-        if matches!(self.clause(), Clause::Stored(_)) {
+        let is_worth_it =
+            self.is_costly_to_repeat(&value) || value.contains(&Operation::returns_set);
+        if !is_worth_it || matches!(self.clause(), Clause::Stored(_)) {
             return value;
         }
         Expr::Apply(Operation::Once(OnceId(self.inputs.once_id())), vec![value])

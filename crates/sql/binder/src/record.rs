@@ -1,6 +1,6 @@
 //! Several values taken together: records, and the comparison of rows.
 
-use types::{Expr, Label, Modifier, Operation, SqlError, SqlState, Type, Value};
+use types::{Expr, Field, Label, Modifier, Operation, SqlError, SqlState, Type, Value};
 
 use crate::query::Views;
 use crate::scope::{Clause, KnownField, Provenance, RecordKind, Scope, Typed, syntax_error};
@@ -179,7 +179,15 @@ impl Scope<'_> {
             let feature = format!("pg_typeof of a domain or an untyped literal in {place}");
             return Err(SqlError::unsupported(feature));
         }
-        Ok(Some(Typed::new(Expr::Constant(label), Type::RegType)))
+        let mut answer = Expr::Constant(label);
+        if let Some(ty) = value.ty {
+            // The value is evaluated, as any argument is, for its effects and its errors.
+            let fields = [ty, Type::RegType].into_iter().zip(0..);
+            let fields = fields.map(|(ty, place)| Field::unnamed(place, ty));
+            let both = Expr::record(fields.zip([value.expr.clone(), answer]));
+            answer = Expr::Apply(Operation::Field(1), vec![both]);
+        }
+        Ok(Some(Typed::new(answer, Type::RegType)))
     }
 
     /// `(a, b) operator (c, d)`, or just `a operator c`.

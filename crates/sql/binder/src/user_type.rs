@@ -109,27 +109,20 @@ impl Scope<'_> {
         })
     }
 
-    /// The fields of one row of `json_populate_recordset`, which makes it of `base` and a JSON `object`.
+    /// One row of `json_populate_recordset`, which makes it of `base` and a JSON `object`, and its columns.
     pub fn populate_one_of_set(
         &mut self,
         function: &str,
         base: &Typed,
         object: &Expr,
-    ) -> Bound<Vec<(Expr, ResultColumn)>> {
+    ) -> Bound<(Expr, Vec<ResultColumn>)> {
         if self.is_unrepeatable(&base.expr) {
             let feature = format!("a volatile value as the first argument of {function}");
             return Err(SqlError::unsupported(feature));
         }
-        let mut fields = self.populated_fields(function, base, object)?;
-        if let row @ Expr::Apply(Operation::Guarded(..), _) = self.populated_row(base, &fields) {
-            let row = self.share_always(row);
-            self.inputs
-                .count_expressions(fields.len() * row.node_count())?;
-            for (place, (value, _)) in fields.iter_mut().enumerate() {
-                *value = Expr::Apply(Operation::Field(place), vec![row.clone()]);
-            }
-        }
-        Ok(fields)
+        let fields = self.populated_fields(function, base, object)?;
+        let row = self.populated_row(base, &fields);
+        Ok((row, fields.into_iter().map(|(_, column)| column).collect()))
     }
 
     /// A row of these fields, held to the checks of the domain of `base`, if it has one.

@@ -322,6 +322,7 @@ pub struct Aggregate {
 }
 
 /// As [in the algebra](binder::algebra::Window), but the input comes by partition, and in order.
+/// An argument that is not pure is volatile, and is evaluated each time that its function needs a value.
 pub struct Window {
     pub input: Node,
     pub partition: Vec<usize>,
@@ -490,12 +491,12 @@ impl Operator {
                 .chain(&it.condition)
                 .collect(),
             Self::LookupJoin(it) => values(&it.bindings).collect(),
+            Self::Window(it) => it.calls.iter().flat_map(WindowCall::arguments).collect(),
             Self::Limit(it) => it.offset.iter().chain(&it.count).collect(),
             Self::WorkingRows(_)
             | Self::Runs(_)
             | Self::Lock(_)
             | Self::Aggregate(_)
-            | Self::Window(_)
             | Self::Distinct(_)
             | Self::Sort(_)
             | Self::Append(_)

@@ -83,6 +83,8 @@ pub struct Planner {
     pub(crate) steps_common_writes: bool,
     /// See [`binder::BoundStatement::is_in_routine`].
     pub(crate) is_in_routine: bool,
+    /// That of every part of the statement, at the least.
+    pub(crate) least_repetition: Repetition,
     /// One of the columns of each scan whose rows are locked or changed.
     pub(crate) locked_scans: BTreeSet<Id>,
     /// See [`binder::BoundStatement::unsuited_indexes`].
@@ -110,6 +112,7 @@ impl Planner {
             may_spread: false,
             steps_common_writes: false,
             is_in_routine: false,
+            least_repetition: Repetition::Never,
             plan_context: PlanContext::new(catalog),
             uses,
             locked_scans: BTreeSet::new(),
@@ -129,8 +132,11 @@ impl Planner {
     pub(crate) fn plan_nested(&mut self, mut nested: Nested) -> Planned<()> {
         contain_effects(&mut nested);
         self.subqueries = nested.subqueries.into();
-        for table in nested.common_tables {
-            self.plan_common_table(table)?;
+        if nested.repeats_a_choice {
+            self.least_repetition = Repetition::Copied;
+        }
+        for (index, table) in nested.common_tables.into_iter().enumerate() {
+            self.plan_common_table(table, nested.chosen_from.contains(&index))?;
         }
         self.subqueries()
             .iter()
@@ -172,12 +178,16 @@ impl Planner {
         Ok(self.plan_context)
     }
 
-    fn plan_common_table(&mut self, table: algebra::CommonTable) -> Planned<()> {
+    fn plan_common_table(
+        &mut self,
+        table: algebra::CommonTable,
+        is_chosen_from: bool,
+    ) -> Planned<()> {
         let (body, estimate) = match table.body {
             CommonTableBody::Query(relation) => {
                 let shaped = self.lower(&relation)?;
                 let mut shaped = self.with_ties_broken(shaped, Repetition::given(&table.slots));
-                if !table.slots.is_empty() {
+                if is_chosen_from || !table.slots.is_empty() {
                     // Its readers cannot sort by its tables' keys, and may choose by its order.
                     self.fix_order(&mut shaped.tree, &[]);
                 }

@@ -66,6 +66,12 @@ impl Pair<'_> {
         run_promptly(self.cluster, &mut self.second, sql).await
     }
 
+    /// The SQLSTATE with which the second client's Parse of `sql` is refused.
+    pub async fn second_parses(&mut self, sql: &str) -> String {
+        let failure = self.second.parse_only(sql).await.unwrap_err();
+        failure.state().unwrap().to_owned()
+    }
+
     /// Stops and starts each data node in turn, so that every shard changes leader and keeps its locks.
     pub async fn hand_over_every_shard(&self) {
         for node in self.cluster.data_nodes.iter() {

@@ -94,6 +94,7 @@ fn a_stale_transaction_can_neither_write_nor_lock_in_any_way() {
             "SELECT pg_advisory_xact_lock(1)",
             "SELECT pg_try_advisory_lock(1)",
             "SELECT setval('receipts', 5)",
+            "SELECT nextval('receipts')",
             "LOCK people",
             "TRUNCATE people",
             "CREATE TABLE kept AS TABLE people",
@@ -222,6 +223,42 @@ fn definitions_that_have_changed_make_a_read_stale() {
             pair.first(definition).await;
             assert_eq!(pair.second(read).await, old, "{read}");
             assert_eq!(pair.second(WITHDRAW_AGAIN).await, "40001", "{read}");
+        });
+    }
+}
+
+/// The client learns that a table is missing, though it was created before the statement was sent.
+#[test]
+fn an_error_that_a_later_definition_would_have_prevented_is_a_stale_read() {
+    let look =
+        "BEGIN PERFORM FROM paid; RETURN 1; EXCEPTION WHEN undefined_table THEN RETURN 0; END";
+    let schema = format!(
+        "{SCHEMA}; CREATE FUNCTION look() RETURNS int LANGUAGE plpgsql AS '{look}';
+        CREATE FUNCTION stable_look() RETURNS int STABLE LANGUAGE plpgsql AS '{look}'"
+    );
+    for (read, answer, is_parsed) in [
+        ("TABLE paid", "42P01", false),
+        ("TABLE paid", "42P01", true),
+        ("SELECT look()", "0", false),
+        ("SELECT stable_look()", "0", false),
+    ] {
+        tell(&schema, async |pair| {
+            for (definition, verdict) in [
+                ("CREATE TABLE other ()", "INSERT 0 1"),
+                ("CREATE TABLE paid ()", "40001"),
+            ] {
+                pair.second(&format!("{BEGIN}; {LOAD_USER}; SAVEPOINT s"))
+                    .await;
+                pair.first(definition).await;
+                let found = match is_parsed {
+                    true => pair.second_parses(read).await,
+                    false => pair.second(read).await,
+                };
+                assert_eq!(found, answer, "{read}");
+                pair.second("ROLLBACK TO s").await;
+                assert_eq!(pair.second(WITHDRAW_AGAIN).await, verdict, "{read}");
+                pair.second("ROLLBACK").await;
+            }
         });
     }
 }

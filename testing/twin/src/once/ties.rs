@@ -63,6 +63,9 @@ const STATEMENTS: &[&str] = &[
     "SELECT count(DISTINCT f.id) FROM receipts r JOIN (SELECT id, at FROM $source ORDER BY at LIMIT 1) f USING (at) WHERE r.ref = 8",
     "WITH first AS NOT MATERIALIZED (SELECT id FROM $source ORDER BY at LIMIT 1) \
      SELECT count(DISTINCT id) FROM (VALUES ((TABLE first)), ((TABLE first)), ((TABLE first))) readings (id)",
+    "CREATE VIEW some_rows AS SELECT id, at FROM $source {|ORDER BY at} LIMIT 50; \
+     SELECT count(*) FROM (SELECT id FROM some_rows {EXCEPT|EXCEPT ALL} SELECT id + 0 * at FROM some_rows) rest",
+    "CREATE VIEW chosen AS ($firsts); SELECT count(*) FROM (TABLE chosen UNION TABLE chosen) either",
     "DELETE FROM receipts r WHERE id <> ($first); SELECT count(DISTINCT ref) FROM receipts",
     "DELETE FROM receipts r USING ($firsts) f WHERE r.ref = f.ref AND r.id <> f.id; SELECT count(DISTINCT ref) FROM receipts",
     "DELETE FROM receipts WHERE id NOT IN (SELECT id FROM ($firsts) f); SELECT count(DISTINCT ref) FROM receipts",

@@ -123,6 +123,8 @@ pub struct Limit {
     pub count: Option<Expr>,
     /// WITH TIES: later rows pass too while they equal the last one in these columns.
     pub ties: Option<Vec<usize>>,
+    /// Whether another one in the statement chooses from the same rows, and so must meet them in the same order.
+    pub is_repeated: bool,
 }
 
 /// The sides have the same types.

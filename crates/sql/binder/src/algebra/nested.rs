@@ -12,6 +12,10 @@ pub struct Nested {
     pub subqueries: Vec<Subquery>,
     /// What [`Relation::CommonTable`] reads. Each names only earlier ones.
     pub common_tables: Vec<CommonTable>,
+    /// Whether the statement makes one choice among rows in two places, which must then agree.
+    pub repeats_a_choice: bool,
+    /// The common tables whose rows such a choice is among.
+    pub chosen_from: Vec<usize>,
 }
 
 /// The operands of a call fill `slots`, in order. Any after those are the *subject* of its kind.
@@ -37,6 +41,8 @@ pub enum SubqueryKind {
     In,
     /// The OR of this test over all rows. It reads the subject, then the row.
     Any(Expr),
+    /// The OR of its one column. No row is read after one that is true.
+    Or,
 }
 
 /// A WITH query that is computed once for each value of its slots, and only as far as it is read.

@@ -64,6 +64,25 @@ pub(crate) fn aggregate_exprs(aggregate: &mut Aggregate) -> impl Iterator<Item =
 }
 
 impl WindowCall {
+    /// Its function's arguments, with an aggregate's filter.
+    pub fn arguments(&self) -> impl Iterator<Item = &Expr> {
+        use WindowFunction as Function;
+        let (arguments, filter): (&[Expr], _) = match &self.function {
+            Function::RowNumber
+            | Function::Rank
+            | Function::DenseRank
+            | Function::PercentRank
+            | Function::CumulativeDistribution => (&[], None),
+            Function::Tile(expr) | Function::FirstValue(expr) | Function::LastValue(expr) => {
+                (std::slice::from_ref(expr), None)
+            }
+            Function::Lag(exprs) | Function::Lead(exprs) => (exprs, None),
+            Function::NthValue(exprs) => (exprs, None),
+            Function::Aggregate(it) => (&it.arguments, it.filter.as_ref()),
+        };
+        arguments.iter().chain(filter)
+    }
+
     pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
         use WindowFunction as Function;
         let mut exprs = match &mut self.function {

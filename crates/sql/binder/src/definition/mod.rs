@@ -26,6 +26,7 @@ mod grant;
 mod index;
 mod label_spelling;
 mod naming;
+mod old_null_tests;
 mod options;
 mod ownership;
 mod partition;

@@ -1,13 +1,14 @@
-//! Brings up to date what was defined below cluster version 7, by release 0.4.0 or before it.
+//! Brings up to date what earlier releases defined.
 //!
-//! | what is old | what its renewal does |
-//! |---|---|
-//! | a standard body has no bindings | stores those that it has now |
-//! | a stored call lacks its arguments' domains and collation | binds it again |
-//! | an index on a routine has entries by the old rules | builds it again |
-//! | a generated column has values by the old rules | works them out again |
+//! | what is old | stored below version | what its renewal does |
+//! |---|---|---|
+//! | a standard body has no bindings | 7 | stores those that it has now |
+//! | a stored call lacks its arguments' domains and collation | 7 | binds it again |
+//! | an index on a routine has entries by the old rules | 7 | builds it again |
+//! | a generated column may have values by the old rules | 7 | [names it](doubtful_columns), and keeps the values |
+//! | a null test calls a volatile function for each field | 8 | [tests the whole row](super::old_null_tests) |
 //!
-//! All but the last store only what version 7 may, so they need not wait for finalizing. Each step
+//! The first three store only what version 7 may, so they need not wait for finalizing. Each step
 //! changes nothing if it has been taken already.
 
 use std::rc::Rc;
@@ -19,6 +20,7 @@ use types::{Expr, Operation};
 
 use super::editor::Editor;
 use super::index::index_mut;
+pub use super::old_null_tests::has_old_null_tests;
 use crate::Bound;
 use crate::indexed::Reaches;
 use crate::routine::{renew_calls_in, renew_index};
@@ -31,8 +33,8 @@ pub enum Renewal {
     Definition(Oid),
     /// Notes that a table [is renewed](Table::is_renewed), once its definition is.
     Finish(Oid),
-    /// Rewrites a table, and works out its [doubtful columns](doubtful_columns) again.
-    Regenerate(Oid),
+    /// Renews every [old null test](has_old_null_tests) in the database. It needs version 8.
+    NullTests,
 }
 
 /// Whether [`Renewal::Definition`] may have anything to do for this object, or for this partition.
@@ -47,7 +49,8 @@ pub fn is_old(catalog: &Rc<Catalog>, object: &Object) -> bool {
 
 /// The generated columns whose routines use anything for which the old rules gave another result.
 ///
-/// Any other column is left alone. As in PostgreSQL, its stored values outlast a change to its function.
+/// Their stored values may be wrong. But one that differs from today's result may also be right, since it
+/// outlasts a change to its function, as in PostgreSQL. Only the table's owner can tell, so none is overwritten.
 pub fn doubtful_columns<'t>(table: &'t Table, catalog: &Catalog) -> Vec<(usize, &'t Expr)> {
     let mut reaches = Reaches::new(catalog);
     let generated = table
@@ -85,16 +88,8 @@ impl Editor<'_> {
             Renewal::Finish(oid) if catalog.table(oid).is_some_and(|it| it.may_be_old()) => {
                 self.change_table(oid, |_, table| table.is_renewed = true);
             }
-            Renewal::Regenerate(oid) if let Some(table) = catalog.table(oid) => {
-                self.touched.insert(oid);
-                let conversion = self.conversion(oid);
-                conversion.must_rewrite = true;
-                for (at, _) in doubtful_columns(table, &catalog) {
-                    conversion.values.insert(at, Expr::Column(at));
-                    conversion.regenerated.push(at);
-                }
-            }
-            Renewal::Finish(_) | Renewal::Regenerate(_) => {}
+            Renewal::Finish(_) => {}
+            Renewal::NullTests => self.renew_null_tests(),
         }
         Ok(())
     }

@@ -68,8 +68,6 @@ pub struct Conversion {
     pub values: BTreeMap<usize, Expr>,
     /// If not, the only such columns are new ones, each with one value for all rows.
     pub must_rewrite: bool,
-    /// The generated columns that are worked out again, though their inputs stay as they are.
-    pub regenerated: Vec<usize>,
 }
 
 impl Editor<'_> {
@@ -155,7 +153,6 @@ impl Editor<'_> {
             let is_kept = |position: &usize| {
                 matches!(&new.columns[*position].source, Source::Generated(value)
                     if !columns_read(value).iter().any(is_converted))
-                    && !self.conversions[&table].regenerated.contains(position)
             };
             let kept = (0..old.columns.len()).filter(is_kept).collect();
             return work.push(Work::Rewrite {

@@ -1,16 +1,40 @@
 //! Functions in FROM.
 
+use std::ops::Range;
+
 use parser::ast::{Alias, Call, CallArguments, Expression, FromFunction, TypeName};
-use types::{Expr, Function, Operation, SqlError, Type};
+use types::{Expr, Function, Operation, SqlError, Type, Value};
 
 use super::Views;
 use super::sets::{holds_set, misplaced_set, returns_set};
-use crate::algebra::{Relation, SetCall};
+use crate::algebra::{ProjectSet, Relation, SetCall};
 use crate::scope::{Clause, Item, ItemColumn, Provenance, Scope, Typed, syntax_error};
 use crate::user_type::plain_arguments;
 use crate::{Bound, ResultColumn};
 
 type Fields = Vec<(Expr, ResultColumn, Option<Provenance>)>;
+
+/// A call that makes records of JSON objects, as `jsonb_to_recordset` does.
+struct Records {
+    /// What gives the objects.
+    objects: Expr,
+    /// What makes the record of one object, which it reads as a column.
+    record: Expr,
+    columns: Vec<ResultColumn>,
+}
+
+impl Records {
+    /// There is no record, and so nothing to check, where the object in column `source` is null.
+    fn new(objects: Expr, source: usize, record: Expr, columns: Vec<ResultColumn>) -> Self {
+        let is_null = Expr::Apply(Operation::IsNull, vec![Expr::Column(source)]);
+        let arms = vec![is_null, Expr::Constant(Value::Null), record];
+        Self {
+            objects,
+            record: Expr::Apply(Operation::Case, arms),
+            columns,
+        }
+    }
+}
 
 impl Scope<'_> {
     /// The item's columns begin at `first` in the row of the level around this one.
@@ -26,33 +50,33 @@ impl Scope<'_> {
         let sole_alias = alias.filter(|_| written.len() == 1);
         let (mut calls, mut columns, mut is_scalar) = (Vec::new(), Vec::new(), false);
         let (mut outputs, mut sources, mut width) = (Vec::new(), Vec::new(), 0);
-        let mut row_type = None;
+        let (mut row_type, mut made) = (None, Vec::new());
         for function @ FromFunction { call, definitions } in &written {
-            let mut add_records = |(call, fields): (Expr, Fields)| {
+            let defined = self.routine_with_columns(call, definitions)?;
+            if defined.is_none()
+                && let Some(records) = self.records_of_objects(call, definitions, width)?
+            {
+                made.push((
+                    records.record,
+                    outputs.len()..outputs.len() + records.columns.len(),
+                ));
+                columns.extend(records.columns);
+                outputs.resize(columns.len(), Expr::Constant(Value::Null));
+                calls.push(SetCall::in_from(records.objects, 1));
+                width += 1;
+                continue;
+            }
+            let value = defined.map_or_else(|| self.bind(call), Ok)?;
+            if !definitions.is_empty() || self.gives_whole_records(&value)? {
+                row_type = composite_oid(value.ty).filter(|_| written.len() == 1 && !ordinality);
+                self.note_row_source(function, value.ty);
+                let (call, fields) = self.composite_rows(value, width)?;
                 for (output, column, source) in fields {
                     sources.push((columns.len(), source));
                     outputs.push(output);
                     columns.push(column);
                 }
                 calls.push(SetCall::in_from(call, 1));
-            };
-            let defined = self.routine_with_columns(call, definitions)?;
-            if defined.is_none()
-                && let Some(records) = self.records_of_objects(call, definitions, width)?
-            {
-                add_records(records);
-                width += 1;
-                continue;
-            }
-            let value = defined.map_or_else(|| self.bind(call), Ok)?;
-            if !definitions.is_empty() || self.gives_whole_records(&value)? {
-                if let (Some(Type::Composite(oid)), 1, false) =
-                    (value.ty, written.len(), ordinality)
-                {
-                    row_type = Some(catalog::Oid(oid));
-                }
-                self.note_row_source(function, value.ty);
-                add_records(self.composite_rows(value, width)?);
                 width += 1;
                 continue;
             }
@@ -61,10 +85,9 @@ impl Scope<'_> {
                 .to_owned();
             let (call, own) = self.function_columns(&name, value)?;
             is_scalar = written.len() == 1 && !ordinality && own.len() == 1;
-            let count = own.len();
-            calls.push(SetCall::in_from(call, count));
-            outputs.extend((width..width + count).map(Expr::Column));
-            width += count;
+            calls.push(SetCall::in_from(call, own.len()));
+            outputs.extend((width..width + own.len()).map(Expr::Column));
+            width += own.len();
             columns.extend(own);
         }
         if ordinality {
@@ -79,7 +102,7 @@ impl Scope<'_> {
         (sources.into_iter()).for_each(|(at, source)| item.columns[at].source = source);
         item.own_columns = row_type.map(|_| item.columns.clone());
         (item.columns).retain_mut(|it| self.name_field_as_then(&mut it.description, it.source));
-        let rows = self.function_scan(calls, ordinality)?;
+        let rows = with_records(self.function_scan(calls, ordinality)?, made, &mut outputs);
         Ok((rows.project(outputs), item))
     }
 
@@ -151,17 +174,19 @@ impl Scope<'_> {
         Ok((self.function_columns("", value)?.0, fields))
     }
 
-    /// If a call makes records of JSON objects: what gives those, as column `source`, and the records' fields.
+    /// If a call makes records of JSON objects: those, given that the objects will be column `source`.
     fn records_of_objects(
         &mut self,
         call: &Expression,
         definitions: &[(String, TypeName)],
         source: usize,
-    ) -> Bound<Option<(Expr, Fields)>> {
+    ) -> Bound<Option<Records>> {
         if !definitions.is_empty() {
             let objects = self.record_source(call)?;
             let fields = definitions.iter().map(|it| self.defined_column(source, it));
-            return Ok(Some((objects, unsourced(fields.collect::<Bound<_>>()?))));
+            let (values, columns): (Vec<_>, Vec<_>) = fields.collect::<Bound<_>>()?;
+            let record = Expr::record(columns.iter().map(ResultColumn::field).zip(values));
+            return Ok(Some(Records::new(objects, source, record, columns)));
         }
         let Expression::Call(call) = call else {
             return Ok(None);
@@ -182,10 +207,8 @@ impl Scope<'_> {
             )));
         }
         let objects = self.record_source(&Expression::Call(listing))?;
-        Ok(Some((
-            objects,
-            unsourced(self.populate_one_of_set(name, &base, &Expr::Column(source))?),
-        )))
+        let (record, columns) = self.populate_one_of_set(name, &base, &Expr::Column(source))?;
+        Ok(Some(Records::new(objects, source, record, columns)))
     }
 
     /// The member of a JSON `object` that has this name, as a value of this type.
@@ -285,12 +308,35 @@ impl Scope<'_> {
     }
 }
 
-fn unsourced(fields: Vec<(Expr, ResultColumn)>) -> Fields {
-    Vec::from_iter(
-        fields
-            .into_iter()
-            .map(|(value, column)| (value, column, None)),
-    )
+/// Adds a column for each record that is `made`, and has its range of `outputs` read its fields. No plan leaves
+/// out such a column, so each value is read and checked even if the query, like `count(*)`, needs none.
+fn with_records(
+    input: Relation,
+    made: Vec<(Expr, Range<usize>)>,
+    outputs: &mut [Expr],
+) -> Relation {
+    if made.is_empty() {
+        return input;
+    }
+    let mut calls = Vec::new();
+    for (column, (record, places)) in (input.width()..).zip(made) {
+        for (field, output) in outputs[places].iter_mut().enumerate() {
+            *output = Expr::Apply(Operation::Field(field), vec![Expr::Column(column)]);
+        }
+        calls.push(SetCall::in_from(record, 1));
+    }
+    Relation::ProjectSet(Box::new(ProjectSet {
+        input,
+        calls,
+        ordinality: false,
+    }))
+}
+
+fn composite_oid(ty: Option<Type>) -> Option<catalog::Oid> {
+    match ty? {
+        Type::Composite(oid) => Some(catalog::Oid(oid)),
+        _ => None,
+    }
 }
 
 /// The name that a function gives its one column, if it does.

@@ -58,7 +58,11 @@ impl Scope<'_> {
         read.map(Expr::Parameter).collect()
     }
 
-    fn keep_rows(&mut self, mut rows: Relation, arguments: Vec<Expr>) -> Bound<Relation> {
+    pub(super) fn keep_rows(
+        &mut self,
+        mut rows: Relation,
+        arguments: Vec<Expr>,
+    ) -> Bound<Relation> {
         let slots = Vec::from_iter(arguments.iter().map(|_| self.inputs.slot()));
         for expr in rows.exprs_mut() {
             super::rewrite::replace(expr, &mut |part| {

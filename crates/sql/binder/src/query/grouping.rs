@@ -199,9 +199,10 @@ impl Scope<'_> {
         self.add_dependents(&mut groups, &readers);
 
         let (keys, outputs) = (groups.keys.clone(), groups.outputs.clone());
-        let count = aggregates.len();
+        let (count, percentiles) = (aggregates.len(), self.put_off_fractions(&mut aggregates)?);
         let relation = groups.aggregate(input, aggregates, &masks, |it| self.has_effects(it))?;
         let first = relation.width() - count;
+        let relation = self.take_percentiles(relation, first, percentiles)?;
         let column = |place| match place {
             Place::Aggregate(index) => Some(Expr::Column(first + index)),
             Place::Mask(index) => Some(Expr::Column(keys.len() + index)),

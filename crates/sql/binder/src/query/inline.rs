@@ -6,6 +6,7 @@
 use parser::ast::Materialization;
 use types::{Expr, Operation, Service, Volatility};
 
+use super::repeats::mark_repeated_choices;
 use super::rewrite::{each_operator, replace};
 use crate::Bound;
 use crate::algebra::{CommonTable, CommonTableBody, Nested, Relation};
@@ -72,6 +73,7 @@ impl Scope<'_> {
         let Nested {
             mut subqueries,
             common_tables: mut tables,
+            ..
         } = self.nested;
         let inline_all = |relation: &mut Relation, tables: &[CommonTable]| {
             each_operator(relation, &mut |operator| {
@@ -92,11 +94,15 @@ impl Scope<'_> {
         for subquery in &mut subqueries {
             inline_all(&mut subquery.relation, &tables);
         }
-        roots.into_iter().for_each(|root| inline_all(root, &tables));
-        Nested {
+        let mut roots = Vec::from_iter(roots);
+        roots.iter_mut().for_each(|root| inline_all(root, &tables));
+        let mut nested = Nested {
             subqueries,
             common_tables: tables,
-        }
+            ..Nested::default()
+        };
+        mark_repeated_choices(&mut roots, &mut nested);
+        nested
     }
 }
 

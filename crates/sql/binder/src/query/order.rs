@@ -253,6 +253,7 @@ impl Finish {
             ties: self.with_ties.then(keys),
             offset: self.offset,
             count: self.count,
+            is_repeated: false,
         }))
     }
 }

@@ -5,12 +5,30 @@ use types::{Comparison, Expr, Operation, SqlError, SqlState, Type};
 
 use super::Query;
 use super::rewrite::{contains, replace, shift_left};
+use super::sets::holds_set;
 use crate::Bound;
 use crate::algebra::{Relation, Subquery, SubqueryKind};
 use crate::scope::{Boundary, Capture, Clause, Scope, Typed, syntax_error};
 
 /// A query that is bound, and the outer values that it reads.
-type Correlated = (Query, Vec<Capture>);
+pub(super) type Correlated = (Query, Vec<Capture>);
+
+/// What a row must do to settle a comparison with a subquery: pass it for `ANY`, or fail it for `ALL`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Sought {
+    Pass,
+    Failure,
+}
+
+impl Sought {
+    /// The condition that `test` has this outcome.
+    pub fn of(self, test: Expr) -> Expr {
+        match self {
+            Self::Pass => test,
+            Self::Failure => Expr::Apply(Operation::Not, vec![test]),
+        }
+    }
+}
 
 impl Scope<'_> {
     pub fn subquery(&mut self, written: &ast::Subquery) -> Bound<Typed> {
@@ -78,7 +96,6 @@ impl Scope<'_> {
     fn new_subquery(&mut self, written: &ast::Subquery) -> Bound<Typed> {
         let ast::Subquery { usage, query } = written;
         let (query, captures) = self.correlated(query)?;
-        let not = |test| Expr::Apply(Operation::Not, vec![test]);
         let test = match (usage, &query.columns[..]) {
             (SubqueryUse::Scalar, [column]) => {
                 self.subquery_names.insert(written, column.name.clone());
@@ -103,14 +120,14 @@ impl Scope<'_> {
                 self.call_subquery(SubqueryKind::Exists, rows, captures, Vec::new())?
             }
             (SubqueryUse::Any(subject, operator), _) => {
-                self.any((query, captures), subject, operator, |test| test)?
+                self.any((query, captures), subject, operator, Sought::Pass)?
             }
-            (SubqueryUse::All(subject, operator), _) if operator == "<>" => {
-                not(self.any((query, captures), subject, "=", |test| test)?)
-            }
-            (SubqueryUse::All(subject, operator), _) => {
-                not(self.any((query, captures), subject, operator, not)?)
-            }
+            (SubqueryUse::All(subject, operator), _) => Sought::Failure.of(self.any(
+                (query, captures),
+                subject,
+                operator,
+                Sought::Failure,
+            )?),
         };
         Ok(Typed::new(test, Type::Boolean))
     }
@@ -135,13 +152,13 @@ impl Scope<'_> {
         })
     }
 
-    /// Whether any row passes the comparison with `subject`, as `adapt` leaves it.
+    /// Whether the comparison with `subject` has the outcome `sought` for any row.
     fn any(
         &mut self,
         (query, captures): Correlated,
         subject: &[Expression],
         operator: &str,
-        adapt: impl FnOnce(Expr) -> Expr,
+        sought: Sought,
     ) -> Bound<Expr> {
         let subject = self.bind_all(subject)?;
         let width = subject.len();
@@ -153,6 +170,30 @@ impl Scope<'_> {
             };
             return Err(syntax_error(format!("subquery has too {how} columns")));
         }
+        let is_volatile = subject.iter().any(|it| self.is_unrepeatable(&it.expr))
+            && !subject.iter().any(|it| holds_set(&it.expr));
+        let is_hashed = (operator, sought) == ("=", Sought::Pass)
+            && !captures.iter().any(|it| it.value.reads_columns());
+        if is_volatile && !is_hashed {
+            return self.any_by_each_row((query, captures), subject, operator, sought);
+        }
+        if is_volatile && captures.is_empty() {
+            return self.unless_empty(query, |scope, query| {
+                scope.any_at_once((query, captures), subject, operator, sought)
+            });
+        }
+        self.any_at_once((query, captures), subject, operator, sought)
+    }
+
+    /// The same, with the subject evaluated once, before any row is looked at.
+    fn any_at_once(
+        &mut self,
+        (query, captures): Correlated,
+        subject: Vec<Typed>,
+        operator: &str,
+        sought: Sought,
+    ) -> Bound<Expr> {
+        let width = subject.len();
         // The test reads the subject as columns, except where it has yet to give one a type.
         let (mut values, mut left) = (Vec::new(), Vec::new());
         for (position, mut value) in subject.into_iter().enumerate() {
@@ -162,7 +203,11 @@ impl Scope<'_> {
             }
             left.push(value);
         }
-        let test = adapt(self.compare_rows(operator, left, query.values(width))?);
+        let (operator, sought) = match (operator, sought) {
+            ("<>", Sought::Failure) => ("=", Sought::Pass),
+            other => other,
+        };
+        let test = sought.of(self.compare_rows(operator, left, query.values(width))?);
         let Some((mut subject, mut row)) = equated(&test, width) else {
             return self.call_subquery(SubqueryKind::Any(test), query.relation, captures, values);
         };
@@ -177,7 +222,7 @@ impl Scope<'_> {
         self.call_subquery(SubqueryKind::In, relation, captures, subject)
     }
 
-    fn call_subquery(
+    pub(super) fn call_subquery(
         &mut self,
         kind: SubqueryKind,
         mut relation: Relation,

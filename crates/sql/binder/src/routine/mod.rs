@@ -19,7 +19,7 @@ pub use call::support_call;
 pub(crate) use overloads::Reading;
 pub use overloads::rivals_of;
 pub use renewal::with_renewed_calls;
-pub(crate) use renewal::{renew_calls_in, renew_index};
+pub(crate) use renewal::{plain_names, renew_calls_in, renew_index};
 pub use standard::{BoundBody, bind_body, bind_in_body, inputs_of, on_path, with_bindings};
 pub use template::read_templates;
 pub use variables::{Environment, VariableName};

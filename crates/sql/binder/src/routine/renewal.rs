@@ -54,17 +54,7 @@ fn bound_again(
     if !calls_a_routine(expr) {
         return None;
     }
-    let names = Namespace {
-        catalog: catalog.clone(),
-        path: Default::default(),
-        actor: Default::default(),
-        zone: Default::default(),
-        dates: Default::default(),
-        intervals: Default::default(),
-        now: None,
-        cluster_version: base::ClusterVersion::V7,
-        vintage: types::Vintage::New,
-    };
+    let names = plain_names(catalog);
     let mut inputs = Inputs::new(&[], Inference::FirstUse);
     let mut scope = Scope::new(&names, &mut inputs);
     (scope.marks_omissions, scope.subject) = (true, subject.cloned());
@@ -74,6 +64,21 @@ fn bound_again(
     let new = scope.bind(&written.ok()?).ok()?.expr;
     let has_gained = additions(&new.unmarked()) != additions(&expr.unmarked());
     (has_gained && new.as_written() == expr.as_written()).then_some(new)
+}
+
+/// The names of a catalog as version 7 has them, with no search path and no session's settings.
+pub(crate) fn plain_names(catalog: &Rc<Catalog>) -> Namespace {
+    Namespace {
+        catalog: catalog.clone(),
+        path: Default::default(),
+        actor: Default::default(),
+        zone: Default::default(),
+        dates: Default::default(),
+        intervals: Default::default(),
+        now: None,
+        cluster_version: base::ClusterVersion::V7,
+        vintage: types::Vintage::New,
+    }
 }
 
 /// Part of what binding adds to an expression's text.

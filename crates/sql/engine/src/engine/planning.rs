@@ -80,7 +80,17 @@ impl Engine {
     ) -> Result<Rc<Plan>, Failure> {
         let catalogs = &self.executor.catalogs;
         loop {
-            let plan = self.plan(prepared, session_state, txn).await?;
+            let plan = match self.plan(prepared, session_state, txn).await {
+                Err(failure) if failure.cause == crate::Cause::Refused && txn.has_fences() => {
+                    let epoch = txn.catalog_epoch();
+                    Box::pin(session_state.advance_snapshot(&self.executor, txn)).await?;
+                    if txn.catalog_epoch() == epoch {
+                        Box::pin(session_state.excuse_by_fence(failure, catalogs, txn)).await?;
+                    }
+                    continue;
+                }
+                outcome => outcome?,
+            };
             if plan.written.is_empty()
                 || !(meets_a_gate(&plan) || catalogs.must_look_ahead(&plan, &draft.borrow(), txn))
             {

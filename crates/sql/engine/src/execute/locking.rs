@@ -12,10 +12,11 @@ use std::cell::{Cell, RefCell};
 
 use base::Key;
 use catalog::Catalog;
-use coordinator::{FenceKind, Interruption, LockingReads, Mode, Reader, Transaction, TxnError};
+use coordinator::{FenceKind, LockingReads, Mode, Reader, Transaction};
 use planner::{PlanContext, Purpose};
 
 use super::Context;
+use crate::session::definition_fence::staleness_of;
 use crate::{Cause, Failure};
 
 #[derive(Default)]
@@ -89,12 +90,7 @@ impl Context<'_> {
     ) -> Result<(), Failure> {
         check(FenceKind::Lock).await?;
         if let Err(failure) = check(FenceKind::Arrival).await {
-            self.run
-                .reader()?
-                .mark_stale(match failure.is_of_an_outage() {
-                    true => TxnError::Interrupted(Interruption::ShardUnavailable),
-                    false => TxnError::ActsOnStaleRead,
-                });
+            self.run.reader()?.mark_stale(staleness_of(&failure));
         }
         Ok(())
     }

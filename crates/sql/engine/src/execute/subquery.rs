@@ -110,6 +110,7 @@ impl Context<'_> {
                 Answer::Value(stream.take(self, 1).await?.is_some().into())
             }
             SubqueryKind::Scalar => Answer::Value(only_value(self, stream).await?),
+            SubqueryKind::Or => Answer::Value(any_truth(self, stream).await?),
             SubqueryKind::In => Answer::Members(Members::of(self, stream).await?),
             SubqueryKind::Any(_) => {
                 let (rows, reservation) = stream.collect(self).await?;
@@ -161,6 +162,19 @@ async fn only_value(cx: &Context<'_>, mut stream: Stream) -> Result<Value, Failu
         return Err(SqlError::new(SqlState::CARDINALITY_VIOLATION, message).into());
     }
     Ok(rows[0].column(0)?)
+}
+
+async fn any_truth(cx: &Context<'_>, mut stream: Stream) -> Result<Value, Failure> {
+    let mut otherwise = Value::Boolean(false);
+    stream.will_stop_early(cx, None);
+    while let Some(rows) = stream.take(cx, 1).await? {
+        match rows[0].column(0)? {
+            Value::Boolean(true) => return Ok(true.into()),
+            Value::Null => otherwise = Value::Null,
+            _ => {}
+        }
+    }
+    Ok(otherwise)
 }
 
 impl Members {

@@ -5,9 +5,11 @@
 //! The timestamp of the statement's fence tells of the epoch. If that is a later one, the snapshot
 //! moves there, or what the statement goes by is the same in both, or it is a conflict.
 
+use catalog::{Catalog, Object};
 use catalog_store::{Admission, Catalogs, check_meaning};
-use coordinator::{FenceKind, Transaction};
+use coordinator::{FenceKind, Interruption, Transaction, TxnError};
 use planner::Plan;
+use types::{SqlError, SqlState};
 
 use crate::{Failure, SessionState};
 
@@ -79,12 +81,76 @@ impl SessionState {
         catalogs: &Catalogs,
         txn: &mut Transaction,
     ) -> Result<(), Failure> {
-        if failure.cause != crate::Cause::Refused || !txn.is_behind_a_fence() {
+        if failure.cause != crate::Cause::Refused {
             return Err(failure);
         }
-        match self.hold_to_fence(None, true, catalogs, txn).await? {
-            Admission::Granted => Err(failure),
-            Admission::PlanAgain => Ok(()),
+        if txn.is_behind_a_fence()
+            && self.hold_to_fence(None, true, catalogs, txn).await? == Admission::PlanAgain
+        {
+            return Ok(());
         }
+        self.note_failure_to_bind(&failure.error, catalogs, txn)
+            .await;
+        Err(failure)
+    }
+
+    /// An error such as "relation does not exist" is a read of the catalog, which a client or a handler
+    /// can act on. So it leaves the transaction stale, if a definition that came before its statement
+    /// might have prevented it.
+    pub(crate) async fn note_failure_to_bind(
+        &self,
+        error: &SqlError,
+        catalogs: &Catalogs,
+        txn: &Transaction,
+    ) {
+        let (reader, database) = (txn.reader(), self.database_oid);
+        let check = async {
+            let Some(later) = reader.in_epoch_of_fence(FenceKind::Arrival).await? else {
+                return Ok(());
+            };
+            let (then, now) = (
+                catalogs.committed(database, txn).await?,
+                catalogs.committed(database, &later).await?,
+            );
+            match now.objects().any(|it| may_prevent(error, it, &then)) {
+                true => Err(Failure::concurrent_definition(None)),
+                false => Ok(()),
+            }
+        };
+        if let Err(failure) = check.await {
+            reader.mark_stale(staleness_of(&failure));
+        }
+    }
+}
+
+/// Whether a statement that got `error` in the catalog `then` might be bound, given `object` as it is now.
+/// A new object can only supply a name that was missing.
+fn may_prevent(error: &SqlError, object: &Object, then: &Catalog) -> bool {
+    match (then.object(object.oid()), object) {
+        (None, Object::Extension(_)) => true,
+        (None, new) => error.message.contains(new.name()),
+        (Some(Object::Table(old)), Object::Table(new)) => {
+            (old.schema, &old.name, &old.columns) != (new.schema, &new.name, &new.columns)
+                // ON CONFLICT and GROUP BY can ask for a key.
+                || old.all_indexes().count() != new.all_indexes().count() && needs_a_key(error)
+        }
+        (Some(old), new) => old != *new,
+    }
+}
+
+fn needs_a_key(error: &SqlError) -> bool {
+    [
+        SqlState::INVALID_COLUMN_REFERENCE,
+        SqlState::UNDEFINED_OBJECT,
+        SqlState::GROUPING_ERROR,
+    ]
+    .contains(&error.state)
+}
+
+/// What a transaction's writes will get, once a check of definitions at its arrival fence has failed so.
+pub(crate) fn staleness_of(failure: &Failure) -> TxnError {
+    match failure.is_of_an_outage() {
+        true => TxnError::Interrupted(Interruption::ShardUnavailable),
+        false => TxnError::ActsOnStaleRead,
     }
 }

@@ -8,7 +8,7 @@ mod activity;
 mod commit_effects;
 mod control;
 mod cursors;
-mod definition_fence;
+pub(crate) mod definition_fence;
 mod dumps;
 mod early;
 mod guess;

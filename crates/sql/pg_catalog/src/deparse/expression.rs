@@ -129,6 +129,10 @@ impl Printer<'_> {
             Expr::Parameter(index) => Printed(format!("${}", index + 1), Shape::Closed),
             Expr::Constant(value) => Printed(self.mirror.constant(value, ty), Shape::Closed),
             Expr::Apply(Operation::Omitted, operands) => self.print(&operands[0], ty),
+            // Which fields that null has is not stored, but each of them is null too.
+            Expr::Apply(Operation::Field(_), row) if self.is_bare_null(&row[0]) => {
+                self.print(&row[0], ty)
+            }
             Expr::Apply(operation, operands) => self.operation(*operation, operands, ty),
         };
         match (own, wanted) {

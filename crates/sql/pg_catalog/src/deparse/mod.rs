@@ -95,6 +95,11 @@ impl Mirror {
         self.printer(table, Layout::Exact).assigned(expression, ty)
     }
 
+    /// How many fields a row has, if `row` shows that without any table's columns.
+    pub fn width_of(&self, row: &Expr) -> Option<usize> {
+        Some(self.printer_over(&[], Layout::Exact).fields_of(row)?.len())
+    }
+
     /// Any expression over the table's row, for people to read.
     pub fn show(&self, table: &catalog::Table, expression: &Expr) -> String {
         self.printer(table, Layout::Pretty).plain(expression)

@@ -140,11 +140,85 @@ impl Printer<'_> {
     }
 
     pub(super) fn field_of(&self, record: &Expr, index: usize) -> Option<catalog::Column> {
-        self.mirror
-            .catalog()
-            .row_columns(self.type_of(record)?)?
-            .into_iter()
-            .nth(index)
+        self.fields_of(record)?.into_iter().nth(index)
+    }
+
+    /// The fields of a composite value, of a `ROW(..)`, or of the record of a routine's outputs.
+    pub(super) fn fields_of(&self, row: &Expr) -> Option<Vec<catalog::Column>> {
+        let catalog = self.mirror.catalog();
+        let (Type::Record, Expr::Apply(operation, operands)) = (self.type_of(row)?, row) else {
+            return catalog.row_columns(self.type_of(row)?);
+        };
+        match (operation, &operands[..]) {
+            (Operation::Record, [.., Expr::Constant(Value::Record(template))]) => {
+                let fields = template.fields().iter();
+                Some(Vec::from_iter(
+                    fields.map(|it| catalog::Column::new(&it.name, it.ty)),
+                ))
+            }
+            (Operation::Service(types::Service::Routine(call)), _) => {
+                let routine = catalog.routine(catalog::Oid(call.oid))?;
+                let column = |(output, name): (&catalog::Parameter, String)| {
+                    let ty = match output.ty.pattern() {
+                        Pattern::Exactly(ty) => ty,
+                        _ => self.settled_output(routine, output, operands)?,
+                    };
+                    Some(catalog::Column {
+                        modifier: output.ty.modifier(),
+                        ..catalog::Column::new(&name, ty)
+                    })
+                };
+                (routine.outputs().zip(routine.output_names()))
+                    .map(column)
+                    .collect()
+            }
+            // These give one of their operands, and the binder has seen that all have the same fields.
+            _ => operands.iter().find_map(|it| self.fields_of(it)),
+        }
+    }
+
+    /// The type of a polymorphic output, by that of an input which is tied to it.
+    fn settled_output(
+        &self,
+        routine: &catalog::Routine,
+        output: &catalog::Parameter,
+        operands: &[Expr],
+    ) -> Option<Type> {
+        let Expr::Constant(Value::Record(settled)) = operands.get(routine.inputs().count())? else {
+            return None;
+        };
+        let wanted = output.ty.pattern();
+        let mut inputs = routine.inputs().zip(settled.fields().iter());
+        let (input, field) = inputs.find(|(it, _)| it.ty.pattern().is_tied_to(wanted))?;
+        let is_array = |it| matches!(it, Pattern::AnyArray | Pattern::AnyCompatibleArray);
+        match (is_array(input.ty.pattern()), is_array(wanted)) {
+            (true, false) => field.ty.element(),
+            (false, true) => field.ty.array(),
+            _ => Some(field.ty),
+        }
+    }
+
+    /// Whether it can only be null, and shows no type. Release 0.4.1 stored `NULL::some_type` so.
+    pub(super) fn is_bare_null(&self, expression: &Expr) -> bool {
+        use Operation::{Case, Coalesce, Field, Greatest, Least, NullIf, Switch};
+        let is_null = |it: &Expr| self.is_bare_null(it);
+        match expression {
+            Expr::Constant(value) => value.is_null(),
+            Expr::Apply(Field(_) | Coalesce | Greatest | Least, operands) => {
+                operands.iter().all(is_null)
+            }
+            Expr::Apply(NullIf, operands) => operands.iter().all(is_null),
+            Expr::Apply(operation @ (Case | Switch), operands) => {
+                let first = if *operation == Case { 1 } else { 2 };
+                (operands
+                    .iter()
+                    .skip(first)
+                    .step_by(2)
+                    .chain(operands.last()))
+                .all(is_null)
+            }
+            _ => false,
+        }
     }
 
     /// The binder has made them agree, but for the casts that change no value.

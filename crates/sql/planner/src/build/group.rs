@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use binder::algebra::WindowFunction;
+use binder::algebra::{WindowCall, WindowFunction};
 use types::{AggregateFunction, Direction, Expr, Output, Selection};
 
 use super::order::MAX_EFFORT;
@@ -338,6 +338,38 @@ impl Planner {
         )
     }
 
+    /// Adds a column for whatever is not pure in `calls`, but for what must be evaluated only when it is needed.
+    fn precompute_for_window(&mut self, input: Built, calls: &mut [WindowCall]) -> Built {
+        let is_volatile = Vec::from_iter(
+            calls
+                .iter()
+                .map(|call| call.arguments().any(|it| self.is_volatile(it))),
+        );
+        let aggregates = calls
+            .iter_mut()
+            .zip(&is_volatile)
+            .filter_map(|(call, is_volatile)| match &mut call.function {
+                WindowFunction::Aggregate(aggregate) if !is_volatile => Some(aggregate),
+                _ => None,
+            });
+        let input = self.precompute_filters(input, aggregates.collect());
+        let mut early = Vec::new();
+        for (call, is_volatile) in calls.iter_mut().zip(is_volatile) {
+            let arguments = call.arguments().count();
+            // A distance is needed just once for each row, and says which rows must be kept.
+            let has_distance = !matches!(call.function, WindowFunction::Aggregate(_));
+            let is_late =
+                |place: usize| is_volatile && place < arguments && !(has_distance && place == 1);
+            let exprs = call.exprs_mut().into_iter().enumerate();
+            early.extend(
+                exprs
+                    .filter(|(place, it)| !it.is_pure() && !is_late(*place))
+                    .map(|it| it.1),
+            );
+        }
+        self.precompute(input, early)
+    }
+
     pub(super) fn window(&mut self, window: &tree::Window, demand: Demand) -> Built {
         let is_key = |id| window.partition.contains(&id);
         let (mut below, rest) =
@@ -359,13 +391,7 @@ impl Planner {
         ));
         let rest = rest.given_order(&below.order);
         let input = self.build(&window.input, below);
-        let aggregates = calls.iter_mut().filter_map(|it| match &mut it.function {
-            WindowFunction::Aggregate(aggregate) => Some(aggregate),
-            _ => None,
-        });
-        let input = self.precompute_filters(input, aggregates.collect());
-        let exprs = calls.iter_mut().flat_map(|it| it.exprs_mut());
-        let input = self.precompute(input, exprs.filter(|it| !it.is_pure()));
+        let input = self.precompute_for_window(input, &mut calls);
         let exprs = calls.iter_mut().flat_map(|it| it.exprs_mut());
         exprs.for_each(|it| *it = place(it, &input.layout));
         let operator = Window {

@@ -142,6 +142,9 @@ impl Planner {
     }
 
     fn set_rows(&mut self, call: &Expr) -> Option<f64> {
+        if !call.contains(&Operation::returns_set) {
+            return Some(1.0);
+        }
         let Expr::Apply(Operation::Function(function, _), operands) = call else {
             return None;
         };

@@ -332,6 +332,7 @@ impl Planner {
                 count: limit.count.clone(),
                 ties: limit.ties.as_ref().map(|ties| shaped.ids(ties)),
                 shows_rows: shaped.columns.iter().any(varies),
+                is_repeated: limit.is_repeated,
             })
         }))
     }

@@ -154,6 +154,8 @@ pub struct Limit {
     pub ties: Option<Vec<Id>>,
     /// Whether its reader can tell which rows it has kept. That of `SELECT 1 .. LIMIT 1` cannot.
     pub shows_rows: bool,
+    /// See [`binder::algebra::Limit::is_repeated`].
+    pub is_repeated: bool,
 }
 
 #[derive(Clone)]

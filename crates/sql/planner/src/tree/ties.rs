@@ -30,6 +30,9 @@ pub enum Repetition {
     /// It is a side of a join, which may look up the partners of each row in it. The orders of windows
     /// and aggregates are extended too. A side with a `LIMIT` is not looked up, and so counts as `Elsewhere`.
     Lookups,
+    /// The statement [makes some choice twice](binder::algebra::Nested::repeats_a_choice). Nothing below
+    /// a `LIMIT` is left out, and each of the limits that repeat one another is given an order.
+    Copied,
     /// It reads values from an outer row. A `LIMIT` with no `ORDER BY` is given one too.
     Correlated,
 }
@@ -46,7 +49,7 @@ impl Repetition {
 
 impl Planner {
     pub(crate) fn with_ties_broken(&self, mut shaped: Shaped, repetition: Repetition) -> Shaped {
-        self.break_ties(&mut shaped.tree, repetition);
+        self.break_ties(&mut shaped.tree, repetition.max(self.least_repetition));
         shaped
     }
 
@@ -67,7 +70,8 @@ impl Planner {
                 self.order_aggregates(grouping);
             }
             Tree::Limit(limit)
-                if repetition == Repetition::Correlated
+                if (repetition == Repetition::Correlated
+                    || repetition == Repetition::Copied && limit.is_repeated)
                     && limit.shows_rows
                     && limit.may_drop_rows() =>
             {
@@ -93,7 +97,7 @@ impl Planner {
                 Repetition::Elsewhere
             }
             // Which rows it gives depends on other transactions too.
-            Tree::Lock(_) => Repetition::Never,
+            Tree::Lock(_) => self.least_repetition,
             Tree::Recursive {
                 sides: [seed, step],
                 ..

@@ -25,7 +25,7 @@ impl Planner {
         let is_joinable = match subquery.kind {
             SubqueryKind::Exists => !subquery.slots.is_empty(),
             SubqueryKind::In => kind == JoinKind::Semi,
-            SubqueryKind::Scalar | SubqueryKind::Any(_) => false,
+            SubqueryKind::Scalar | SubqueryKind::Any(_) | SubqueryKind::Or => false,
         };
         if !is_joinable || !call.reads_columns() || self.is_volatile(call) {
             return Ok(None);

@@ -24,6 +24,7 @@ pub fn any_child(links: &[Link], router: Option<&Router>) -> Relation {
         offset: None,
         count: Some(Expr::Constant(Value::Integer(1))),
         ties: None,
+        is_repeated: false,
     }))
 }
 

@@ -8,20 +8,23 @@
 //! A table's writers wait for its renewal, as they would for a `REINDEX`.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use base::{ClusterVersion, Signal};
 use binder::definition::Step;
-use binder::definition::renewal::{Renewal, doubtful_columns, is_old};
-use catalog::{Catalog, Computed, Database, Object, Oid, Role, SearchPath};
+use binder::definition::renewal::{Renewal, doubtful_columns, has_old_null_tests, is_old};
+use catalog::{
+    Catalog, Column, Computed, Database, Identity, Object, Oid, Role, SearchPath, Source, Table,
+};
 use catalog_store::{Admission, Author, Settled, TableRows};
 use coordinator::Transaction;
 use futures_lite::future::or;
 use planner::Plan;
-use tokio::sync::Mutex;
-use types::{SqlError, SqlState};
+use tokio::sync::{Mutex, MutexGuard};
+use types::identifier::quote;
+use types::{Expr, SqlError, SqlState};
 
 use super::request;
 use crate::execute::Executor;
@@ -42,7 +45,9 @@ pub struct Renewals {
     /// Of definitions. A partition's goes under its root.
     definitions: RefCell<BTreeMap<Subject, Stage>>,
     /// The tables that are to be finished once the cluster is at version 8, or that could not be.
-    unfinished: RefCell<std::collections::BTreeSet<Subject>>,
+    unfinished: RefCell<BTreeSet<Subject>>,
+    /// The databases whose old null tests are to be renewed once the cluster is at version 8.
+    with_null_tests: RefCell<BTreeSet<Oid>>,
     /// Notified of each change of stage.
     changed: Signal,
     /// Held by each renewal that no writer waits for, so that they run one at a time.
@@ -93,6 +98,11 @@ impl Executor {
     fn begin_renewal(self: &Rc<Self>, catalog: &Rc<Catalog>, object: &Object) {
         let (renewals, database) = (&self.renewals, catalog.database());
         let table = catalog.table(object.oid());
+        if has_old_null_tests(catalog, object)
+            && renewals.with_null_tests.borrow_mut().insert(database)
+        {
+            (self.host).spawn(self.clone().renew_null_tests(database, object.clone()));
+        }
         if is_old(catalog, object) {
             let subject = (database, table.map_or(object.oid(), |it| it.root()));
             let is_begun = match renewals.definitions.borrow().get(&subject) {
@@ -138,67 +148,71 @@ impl Executor {
         changed.notify();
     }
 
-    /// Has a table's generated columns hold what their calls give now, and notes that it is renewed.
-    async fn finish(self: Rc<Self>, subject @ (database, oid): Subject) {
+    /// Returns once the upgrade is finalized, and no other renewal is running that nobody waits for.
+    async fn turn_at_version_8(&self) -> MutexGuard<'_, ()> {
         let is_finalized = |it: &placement::ClusterMap| it.cluster_version() >= ClusterVersion::V8;
         self.placement.map_when(is_finalized).await;
-        let (_turn, table) = (self.renewals.turn.lock().await, RefCell::new(None));
-        let regenerate = async |session_state: &SessionState, author: &mut Author<'_>| {
+        self.renewals.turn.lock().await
+    }
+
+    /// `found_in` is the first object in which one was seen.
+    async fn renew_null_tests(self: Rc<Self>, database: Oid, found_in: Object) {
+        let _turn = self.turn_at_version_8().await;
+        let renew = async |session_state: &SessionState, author: &mut Author<'_>| {
+            (self.take(Renewal::NullTests, session_state, author).await).map(drop)
+        };
+        match self.until_done(database, renew).await {
+            Ok(()) => drop(self.renewals.with_null_tests.borrow_mut().remove(&database)),
+            Err(error) => report(&error, database, &found_in, "renew old null tests"),
+        }
+    }
+
+    /// Names a table's generated columns that may hold wrong values, and notes that it is renewed.
+    async fn finish(self: Rc<Self>, subject @ (database, oid): Subject) {
+        let _turn = self.turn_at_version_8().await;
+        let finish = async |session_state: &SessionState, author: &mut Author<'_>| {
             // Its lock keeps other threads from reading the table too, and holds up no writer.
             let noted = (self.take(Renewal::Finish(oid), session_state, author)).await?;
-            table.replace(noted.before.object(oid));
-            if !noted.alteration.changed.is_empty()
-                && self.has_old_values(&noted.before, oid).await?
+            if let Some(table) = noted.before.table(oid)
+                && !noted.alteration.changed.is_empty()
             {
-                let name = noted.before.table(oid).map(|it| &it.name);
-                tracing::warn!(
-                    database = database.0,
-                    name,
-                    "working out old generated values again"
-                );
-                (self.take(Renewal::Regenerate(oid), session_state, author)).await?;
+                for at in self.differing_columns(&noted.before, table).await? {
+                    warn_of_old_values(&noted.before, table, at);
+                }
             }
             Ok(())
         };
-        let Err(error) = self.until_done(database, regenerate).await else {
+        // After a refusal it stays listed, so that it is tried again only at the next start.
+        if self.until_done(database, finish).await.is_ok() {
             self.renewals.unfinished.borrow_mut().remove(&subject);
-            return;
-        };
-        if let Some(table) = table.take() {
-            report(
-                &error,
-                database,
-                &table,
-                "work out old generated values again",
-            );
         }
-        // The old values stay. To try at every start would shut the table each time, and fail alike.
-        let give_up = async |session_state: &SessionState, author: &mut Author<'_>| {
-            (self.take(Renewal::Finish(oid), session_state, author).await).map(drop)
-        };
-        let _tried_at_the_next_start = self.until_done(database, give_up).await;
     }
 
-    /// Whether any row has a generated value that differs from what its call gives now.
-    async fn has_old_values(&self, catalog: &Rc<Catalog>, oid: Oid) -> Result<bool, Failure> {
-        let table = catalog.table(oid).expect("it has just been changed");
-        let doubtful = doubtful_columns(table, catalog);
-        if doubtful.is_empty() {
-            return Ok(false);
+    /// The doubtful columns in which some row's value is not what its call gives now.
+    async fn differing_columns(
+        &self,
+        catalog: &Rc<Catalog>,
+        table: &Rc<Table>,
+    ) -> Result<Vec<usize>, Failure> {
+        let (mut unproven, mut differing) = (doubtful_columns(table, catalog), Vec::new());
+        if unproven.is_empty() {
+            return Ok(differing);
         }
         let reader = self.coordinator.begin().await?.reader();
         let mut rows = TableRows::any(&reader, table, None);
-        while let Some(rows) = rows.next().await? {
+        while !unproven.is_empty()
+            && let Some(rows) = rows.next().await?
+        {
             for row in &rows {
-                for (at, value) in &doubtful {
-                    if catalog.compute(value, row, Computed::column_of(table))? != row[*at] {
-                        return Ok(true);
-                    }
-                }
+                let differs = |(at, value): &mut (usize, &Expr)| {
+                    let now = catalog.compute(value, row, Computed::column_of(table));
+                    !now.is_ok_and(|it| it == row[*at])
+                };
+                differing.extend(unproven.extract_if(.., differs).map(|(at, _)| at));
             }
             self.host.give_way().await;
         }
-        Ok(false)
+        Ok(differing)
     }
 
     async fn take(
@@ -300,6 +314,30 @@ fn is_lasting(failure: &Failure) -> bool {
     failure.cause == Cause::Refused
         && state != SqlState::SNAPSHOT_TOO_OLD
         && !state.code().starts_with("53")
+}
+
+/// Logs the column at this position, with the statement that works out its values again.
+fn warn_of_old_values(catalog: &Catalog, table: &Table, at: usize) {
+    let schema = catalog.schema(table.schema).expect("references are whole");
+    let name = format!("{}.{}", quote(&schema.name), quote(&table.name));
+    let column = quote(&table.columns[at].name);
+    // As in PostgreSQL, an update computes only the columns whose inputs it assigns.
+    let is_input = |(input, it): &(usize, &Column)| {
+        !matches!(it.source, Source::Identity(Identity::Always, _))
+            && table.is_regenerated(at, &[*input])
+            && !matches!(it.source, Source::Generated(_))
+    };
+    let remedy = match table.visible_columns().find(is_input) {
+        Some((_, input)) => format!("run: UPDATE {name} SET {0} = {0}", quote(&input.name)),
+        None => "drop the column, and add it again".to_owned(),
+    };
+    let database = catalog.cluster().database(catalog.database());
+    tracing::warn!(
+        database = database.map(|it| &it.name),
+        "generated column {column} of {name} keeps values that differ from what its function gives now. \
+         Release 0.4.0 may have got them wrong, unless the function has been replaced. \
+         To compute them again, {remedy}"
+    );
 }
 
 /// Logs which object could not be renewed. The error's detail may show rows, and so is left out.

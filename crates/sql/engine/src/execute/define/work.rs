@@ -74,6 +74,7 @@ impl Executor {
         };
         let run = Run::new(&plan, &Arc::default(), txn);
         let cx = Context::new(self, session_state, &run, txn);
+        cx.evaluate_alone(&plan.input_checks, &[]).await?;
         let given = table
             .visible_columns()
             .map(|(position, _)| Expr::Column(position));

@@ -66,7 +66,9 @@ impl Nest<'_> {
 
 /// The outputs of a query that needs nothing but its variables.
 fn pure_outputs(planned: &Planned) -> Option<&[Expr]> {
-    let is_inert = !planned.touches_data && planned.plan.permit.needs().uses.is_empty();
+    let is_inert = !planned.touches_data
+        && planned.plan.permit.needs().uses.is_empty()
+        && planned.plan.input_checks.iter().all(Expr::is_pure);
     (planned.simple.as_deref()).filter(|it| is_inert && it.iter().all(Expr::is_pure))
 }
 

@@ -91,7 +91,18 @@ impl<'a> Nest<'a> {
         failure: Failure,
         source: Source<'_>,
     ) -> Result<Rc<Planned>, Failure> {
-        if failure.cause != Cause::Refused || !self.runner(&source, None).may_move_snapshot() {
+        if failure.cause != Cause::Refused {
+            return Err(failure);
+        }
+        if !self.runner(&source, None).may_move_snapshot() {
+            if let Some(txn) = self.txn.as_live() {
+                (self.session_state.note_failure_to_bind(
+                    &failure.error,
+                    &self.executor.catalogs,
+                    txn,
+                ))
+                .await;
+            }
             return Err(failure);
         }
         self.catch_up().await?;

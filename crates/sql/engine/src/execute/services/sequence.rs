@@ -48,6 +48,7 @@ impl Context<'_> {
     /// new counter, which goes on from where the old one stood once its gate was closed. So a number
     /// counts only if that is known not to have happened before it was drawn.
     pub(super) async fn next_values(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
+        self.check_fresh().await?;
         let (mut catalog, coordinator) = (self.run.catalog.clone(), &self.executor.coordinator);
         loop {
             let known = Services {
@@ -82,7 +83,7 @@ impl Context<'_> {
 
     /// Fails if the counter was copied meanwhile, perhaps without the new position.
     pub(super) async fn set_values(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
-        (self.txn().await.as_live()).map_or(Ok(()), |txn| txn.check_fresh())?;
+        self.check_fresh().await?;
         let catalog = &self.newest_catalog(calls).await?;
         let newest = Services {
             catalog,
@@ -93,6 +94,11 @@ impl Context<'_> {
             values.push(newest.set_value(operands).await?);
         }
         self.newest_catalog(calls).await.map(|_| values)
+    }
+
+    /// No rollback moves a sequence back, so a transaction that has made a stale read must not move it.
+    async fn check_fresh(&self) -> Result<(), Failure> {
+        Ok((self.txn().await.as_live()).map_or(Ok(()), |txn| txn.check_fresh())?)
     }
 
     /// Waits for any other transaction that is changing a sequence that `calls` name.

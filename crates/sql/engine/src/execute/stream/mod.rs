@@ -17,6 +17,7 @@ mod parts;
 mod passing;
 mod probe;
 mod read;
+mod restarting;
 mod runs;
 mod sets;
 mod shuffle;

@@ -3,14 +3,16 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::slice;
 
 use async_trait::async_trait;
 use binder::algebra::{FrameEdge, FrameExclusion, WindowCall, WindowFunction};
 use planner::Window;
 use resources::Share;
-use types::{Expr, SqlError, SqlState, Value, row};
+use types::{Aggregate, Expr, SqlError, SqlState, Value, row};
 
 use super::frame::Partition;
+use super::restarting::Restarting;
 use super::sliding::{Input, Sliding};
 use super::{Pace, Pulled, Source, Stream};
 use crate::Failure;
@@ -35,6 +37,19 @@ struct Progress {
     /// Of its latest frame. As in PostgreSQL, neither edge ever moves back.
     edges: Range<usize>,
     sliding: Sliding,
+    /// What takes the place of that, if the aggregate's arguments are volatile.
+    restarting: Restarting,
+    /// The argument of `ntile`, which is evaluated for the partition's first row.
+    buckets: Option<Value>,
+}
+
+/// Where a call's value for one row comes from.
+enum Outcome<'c> {
+    Known(Value),
+    /// This argument, as of the row at this place.
+    Argument(&'c Expr, usize),
+    /// An aggregate with volatile arguments, over this frame.
+    Frame(&'c Aggregate, [Range<usize>; 3]),
 }
 
 impl Windowing {
@@ -69,7 +84,7 @@ impl Windowing {
     }
 
     /// The next row with its calls' values, unless that must wait for more rows.
-    fn complete_next(&mut self, cx: &Context<'_>) -> Result<Option<Row>, SqlError> {
+    async fn complete_next(&mut self, cx: &Context<'_>) -> Result<Option<Row>, Failure> {
         let (partition, place, calls) = (&self.partition, self.next, &self.window.calls);
         if place == partition.len() {
             return Ok(None);
@@ -86,7 +101,22 @@ impl Windowing {
         row.extend_from_slice(partition.row(place));
         let mut held = types::Held::default();
         for (call, progress) in calls.iter().zip(&mut self.progress) {
-            let value = partition.value(cx, call, place, progress)?;
+            if let (WindowFunction::Tile(buckets), None) = (&call.function, &progress.buckets) {
+                progress.buckets = Some(partition.evaluate(cx, buckets, place).await?);
+            }
+            let value = match partition.outcome(cx, call, place, progress)? {
+                Outcome::Known(value) => value,
+                Outcome::Argument(expr, place) => partition.evaluate(cx, expr, place).await?,
+                Outcome::Frame(aggregate, frame) => {
+                    let input = Input {
+                        cx,
+                        aggregate,
+                        partition,
+                    };
+                    let excludes = call.frame.exclusion != FrameExclusion::NoOthers;
+                    Box::pin(progress.restarting.value(input, frame, excludes)).await?
+                }
+            };
             held.add(value.size_bytes())?;
             row.push(value);
             cx.breathe(1);
@@ -114,7 +144,7 @@ impl Source for Windowing {
         let (mut rows, mut bytes) = (Vec::new(), 0);
         while rows.len() < wanted && bytes < Pace::BYTES {
             self.take_from_ahead();
-            if let Some(row) = self.complete_next(cx)? {
+            if let Some(row) = self.complete_next(cx).await? {
                 bytes += row::held_bytes(&row);
                 rows.push(row);
             } else if !self.is_whole && (!rows.is_empty() || !self.read(cx, wanted).await?) {
@@ -164,19 +194,29 @@ impl Partition {
         }
     }
 
-    /// The call's value for the row at `place`.
-    fn value(
+    /// That of the call for the row at `place`.
+    fn outcome<'c>(
         &self,
         cx: &Context<'_>,
-        call: &WindowCall,
+        call: &'c WindowCall,
         place: usize,
-        Progress { edges, sliding }: &mut Progress,
-    ) -> Result<Value, SqlError> {
+        Progress {
+            edges,
+            sliding,
+            buckets,
+            ..
+        }: &mut Progress,
+    ) -> Result<Outcome<'c>, SqlError> {
         use WindowFunction as Function;
         let (whole, size) = (|count: usize| Value::from(count as i64), self.len());
         let frame = || self.frame(edges, call.frame.exclusion, place);
         let places = || frame().into_iter().flatten();
-        Ok(match &call.function {
+        let argument = |value, place: Option<usize>| {
+            Ok(place.map_or(Outcome::Known(Value::Null), |it| {
+                Outcome::Argument(value, it)
+            }))
+        };
+        Ok(Outcome::Known(match &call.function {
             Function::RowNumber => whole(place + 1),
             Function::Rank => whole(self.peers(place).start + 1),
             Function::DenseRank => whole(self.group(place) + 1),
@@ -184,15 +224,18 @@ impl Partition {
                 (self.peers(place).start as f64 / (size - 1).max(1) as f64).into()
             }
             Function::CumulativeDistribution => (self.peers(place).end as f64 / size as f64).into(),
-            Function::Tile(buckets) => self.tile(buckets, place)?,
-            Function::Lag(arguments) => self.neighbour(arguments, place, -1)?,
-            Function::Lead(arguments) => self.neighbour(arguments, place, 1)?,
-            Function::FirstValue(value) => self.at(value, places().next())?,
-            Function::LastValue(value) => self.at(value, places().next_back())?,
+            Function::Tile(_) => self.tile(buckets.as_ref().unwrap_or(&Value::Null), place)?,
+            Function::Lag(arguments) => return self.neighbour(arguments, place, -1),
+            Function::Lead(arguments) => return self.neighbour(arguments, place, 1),
+            Function::FirstValue(value) => return argument(value, places().next()),
+            Function::LastValue(value) => return argument(value, places().next_back()),
             Function::NthValue([value, number]) => {
                 let state = SqlState::INVALID_ARGUMENT_FOR_NTH_VALUE;
-                let number = self.positive(number, place, ("nth_value", state))?;
-                self.at(value, number.and_then(|number| places().nth(number - 1)))?
+                let number = positive(&self.at(number, place)?, "nth_value", state)?;
+                return argument(value, number.and_then(|number| places().nth(number - 1)));
+            }
+            Function::Aggregate(aggregate) if !call.arguments().all(Expr::is_pure) => {
+                return Ok(Outcome::Frame(aggregate, frame()));
             }
             Function::Aggregate(aggregate) => {
                 let partition = self;
@@ -205,33 +248,32 @@ impl Partition {
                     frame(),
                 )?
             }
-        })
+        }))
     }
 
-    fn at(&self, expr: &Expr, place: Option<usize>) -> Result<Value, SqlError> {
-        let value = |place: usize| expr.evaluate(self.row(place), &self.parameters);
-        place.map_or(Ok(Value::Null), value)
+    /// The value of a pure expression for the row at `place`.
+    fn at(&self, expr: &Expr, place: usize) -> Result<Value, SqlError> {
+        expr.evaluate(self.row(place), &self.parameters)
     }
 
-    fn positive(
+    /// The same for any expression.
+    async fn evaluate(
         &self,
+        cx: &Context<'_>,
         expr: &Expr,
         place: usize,
-        (function, state): (&str, SqlState),
-    ) -> Result<Option<usize>, SqlError> {
-        match self.at(expr, Some(place))? {
-            Value::Integer(number @ 1..) => Ok(Some(number as usize)),
-            Value::Null => Ok(None),
-            _ => {
-                let message = format!("argument of {function} must be greater than zero");
-                Err(SqlError::new(state, message))
-            }
+    ) -> Result<Value, Failure> {
+        if expr.is_pure() {
+            return Ok(self.at(expr, place)?);
         }
+        let (exprs, rows) = (slice::from_ref(expr), slice::from_ref(self.row(place)));
+        let values = Box::pin(cx.evaluate(exprs, rows, &self.parameters)).await?;
+        Ok(values[0][0].clone())
     }
 
-    fn tile(&self, buckets: &Expr, place: usize) -> Result<Value, SqlError> {
-        let state = SqlState::INVALID_ARGUMENT_FOR_NTILE;
-        let Some(buckets) = self.positive(buckets, 0, ("ntile", state))? else {
+    fn tile(&self, buckets: &Value, place: usize) -> Result<Value, SqlError> {
+        let Some(buckets) = positive(buckets, "ntile", SqlState::INVALID_ARGUMENT_FOR_NTILE)?
+        else {
             return Ok(Value::Null);
         };
         // The first few buckets have one row more than the rest.
@@ -250,22 +292,33 @@ impl Partition {
         place: usize,
         sign: i64,
     ) -> Result<Option<usize>, SqlError> {
-        let Value::Integer(distance) = self.at(distance, Some(place))? else {
+        let Value::Integer(distance) = self.at(distance, place)? else {
             return Ok(None);
         };
         Ok(place.checked_add_signed(distance.saturating_mul(sign) as isize))
     }
 
-    fn neighbour(
+    fn neighbour<'c>(
         &self,
-        [value, distance, default]: &[Expr; 3],
+        [value, distance, default]: &'c [Expr; 3],
         place: usize,
         sign: i64,
-    ) -> Result<Value, SqlError> {
-        match self.place_at(distance, place, sign)? {
-            Some(other) if other < self.len() => self.at(value, Some(other)),
-            None if self.at(distance, Some(place))?.is_null() => Ok(Value::Null),
-            _ => self.at(default, Some(place)),
+    ) -> Result<Outcome<'c>, SqlError> {
+        Ok(match self.place_at(distance, place, sign)? {
+            Some(other) if other < self.len() => Outcome::Argument(value, other),
+            None if self.at(distance, place)?.is_null() => Outcome::Known(Value::Null),
+            _ => Outcome::Argument(default, place),
+        })
+    }
+}
+
+fn positive(argument: &Value, function: &str, state: SqlState) -> Result<Option<usize>, SqlError> {
+    match *argument {
+        Value::Integer(number @ 1..) => Ok(Some(number as usize)),
+        Value::Null => Ok(None),
+        _ => {
+            let message = format!("argument of {function} must be greater than zero");
+            Err(SqlError::new(state, message))
         }
     }
 }

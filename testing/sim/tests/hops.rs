@@ -10,9 +10,10 @@ use simhost::{Conditions, Sim};
 
 const HOP: Duration = Duration::from_millis(4);
 const RUNS: i64 = 9;
-const SCHEMA: [&str; 6] = [
+const SCHEMA: [&str; 7] = [
     include_str!("../../../bench/quillpay/schema.sql"),
     include_str!("../../../bench/quillpay/ledger.sql"),
+    include_str!("../../../bench/quillpay/ledger-cached.sql"),
     include_str!("../../../bench/quillpay/wallet.sql"),
     include_str!("../../../bench/quillpay/function.sql"),
     "INSERT INTO accounts SELECT generate_series(1, 1000), 1000000",
@@ -410,6 +411,14 @@ fn numbers_cost_one_round_trip_at_any_level_and_in_any_order() {
             assert_eq!(found, 11, "{statements:?}, {protocol:?}");
         }
     }
+}
+
+#[test]
+fn numbers_that_the_session_has_cached_cost_nothing() {
+    let entries = ENTRIES.replace("entries", "cached_entries");
+    let statements = [BEGIN, DEBIT, CREDIT, RECORD, &entries, COMMIT];
+    let plain = hops(&GUARDED, Pace::Whole, Protocol::Prepared);
+    assert_eq!(hops(&statements, Pace::Whole, Protocol::Prepared), plain);
 }
 
 #[test]

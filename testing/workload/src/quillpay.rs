@@ -7,6 +7,7 @@
 
 mod audit;
 mod bank;
+mod cached_entries;
 mod client;
 mod follow;
 mod live;

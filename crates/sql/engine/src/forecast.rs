@@ -10,7 +10,8 @@ use smallvec::SmallVec;
 const STREAK_AFTER_A_MISS: u8 = 16;
 const MAX_REST: u16 = 1023;
 
-type Counts = SmallVec<[(Oid, u64); 2]>;
+/// How many numbers of each sequence.
+pub type Counts = SmallVec<[(Oid, u64); 2]>;
 
 /// The numbers that one transaction has used.
 #[derive(PartialEq, Eq)]
@@ -49,6 +50,11 @@ impl Forecast {
         self.last.replace(Some(usage));
     }
 
+    /// For a transaction that drew as forecast, and then could not use those numbers.
+    pub fn note_miss(&self) {
+        self.doubt.set(STREAK_AFTER_A_MISS);
+    }
+
     pub fn note_success(&self) {
         self.penalty.update(|it| it / 2);
     }
@@ -66,6 +72,11 @@ impl Forecast {
     /// Whether such transactions mostly fail, as they do if all want one row.
     pub fn is_bleak(&self) -> bool {
         self.penalty.get() > 3
+    }
+
+    /// Whether the next transaction would not be [worth a try](Self::is_worth_a_try).
+    pub fn is_resting(&self) -> bool {
+        self.rest.get() > 0
     }
 
     /// Whether the next transaction should backdate its locks.

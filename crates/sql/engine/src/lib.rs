@@ -54,7 +54,7 @@ pub use prepared::{Prepared, SimpleStatement};
 pub use resources::{Charge, Memory};
 pub use session::{
     Block, Checkpoint, Completion, Cursor, Described, Login, Lookahead, NamedRow, Pipeline,
-    PipelineOutcome, SavepointNumber, Session, Templated,
+    PipelineOutcome, SavepointNumber, Session, Templated, WantedNumbers,
 };
 pub use template_check::{TEMPLATE_DIFFERS, Templates};
 pub use unsolicited::{Unsolicited, UnsolicitedQueue};

@@ -51,7 +51,7 @@ impl Engine {
             let draft = session_state.draft.borrow().clone();
             let draws = session_state.blind_draws.borrow().clone();
             let sequences = session_state.sequences.borrow().clone();
-            earlier_numbers.charge_to(session_state);
+            earlier_numbers.charge_to(session_state, before.catalog_epoch());
             let tag = base::effort::at_once(self.speculate(invocation, &mut txn, &mut rows));
             session_state.blind_draws.replace(draws);
             session_state.sequences.replace(sequences);

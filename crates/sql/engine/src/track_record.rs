@@ -17,6 +17,8 @@ pub struct TrackRecord {
     /// Each miss tries the other outcome, so that the commoner one is mostly expected.
     upserts: Cell<Upserts>,
     pub forecast: Rc<Forecast>,
+    /// The numbers of the lone transactions that follow templates, and whose first draw is this statement's.
+    pub template_forecast: Forecast,
 }
 
 impl TrackRecord {

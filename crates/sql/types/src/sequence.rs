@@ -141,6 +141,12 @@ impl Run {
         first
     }
 
+    /// The one that follows its first `count` numbers, if it has so many.
+    pub fn number_after(mut self, count: u64) -> Option<i64> {
+        self.split_off(count);
+        self.next()
+    }
+
     /// Whether these are the very next numbers after `earlier`.
     pub fn follows(self, earlier: Self) -> bool {
         earlier.end() == Position::After(self.next.wrapping_sub(self.increment))

@@ -14,6 +14,8 @@ use crate::draws::{Dating, DrawQueue, Drawn, Job, Share, Wants};
 use crate::{AddedRows, Coordinator, Counter, Rank, TxnError};
 
 const MAX_MERGED: usize = 256;
+/// In a wide cluster one shard answers the draws of many coordinators, so each merges only this often.
+const MERGES_IN_A_ROUND: u32 = 12;
 
 impl Coordinator {
     /// At least one and at most `wanted` of its next numbers, or `None` if it has none left.
@@ -71,6 +73,9 @@ impl Coordinator {
                     .filter_map(|it| self.join_wave(it, now))
                     .collect(),
             );
+            if let Some(round) = self.0.router.round().filter(|_| queue.len() < MAX_MERGED) {
+                self.0.host.sleep(round / MERGES_IN_A_ROUND).await;
+            }
         }
     }
 

@@ -102,27 +102,40 @@ fn a_number_of_an_altered_sequence_is_not_shown_when_the_outcome_is_unknown() {
 
 #[test]
 fn a_number_of_an_altered_sequence_does_not_commit_under_the_new_definition() {
+    // A lone one draws by its forecast, and is gathered once.
+    tell(async |bank| assert_draws_again_once_altered(bank, false).await);
     tell_catching(&["gather-again-in-another-epoch"], async |bank| {
-        let whole = [POST];
-        let (mut teller, mut other) = (rehearse(bank, &whole).await, bank.teller().await);
-        let (cluster, mut is_first) = (&bank.cluster, true);
-        tap(cluster, &cluster.coordinators[0], move |passages| {
-            let is_a_draw = passages.contains(&Passage::Sent(Method::Advance));
-            match is_a_draw && std::mem::take(&mut is_first) {
-                true => Fate::Hold,
-                false => Fate::Deliver,
-            }
-        });
-        let late = number(&mut teller, &whole);
-        let late = bank.stalled(10 * MILLISECOND, late).await;
-        other.run(ALTER).await.unwrap();
-        let others = number(&mut other, &[DRAW]).await;
-        for _ in 0..REHEARSALS {
-            number(&mut other, &whole).await;
-        }
-        cluster.network.release();
-        assert_ne!(late.await, others);
+        assert_draws_again_once_altered(bank, true).await;
     });
+}
+
+async fn assert_draws_again_once_altered(bank: &Bank<'_>, is_gathered_twice: bool) {
+    let whole = [POST];
+    let (mut teller, mut other) = (rehearse(bank, &whole).await, bank.teller().await);
+    if is_gathered_twice {
+        // A connection that has just sent several transactions together draws by no forecast.
+        let two = ["BEGIN", POST, "COMMIT"].repeat(2).join("; ");
+        for _ in 0..2 {
+            teller.run(&two).await.unwrap();
+        }
+    }
+    let (cluster, mut is_first) = (&bank.cluster, true);
+    tap(cluster, &cluster.coordinators[0], move |passages| {
+        let is_a_draw = passages.contains(&Passage::Sent(Method::Advance));
+        match is_a_draw && std::mem::take(&mut is_first) {
+            true => Fate::Hold,
+            false => Fate::Deliver,
+        }
+    });
+    let late = number(&mut teller, &whole);
+    let late = bank.stalled(10 * MILLISECOND, late).await;
+    other.run(ALTER).await.unwrap();
+    let others = number(&mut other, &[DRAW]).await;
+    for _ in 0..REHEARSALS {
+        number(&mut other, &whole).await;
+    }
+    cluster.network.release();
+    assert_ne!(late.await, others);
 }
 
 #[test]
@@ -287,5 +300,24 @@ fn no_number_is_given_back_once_another_has_drawn() {
         cluster.network.release();
         assert_eq!(state(declined.await), "23514");
         assert!(number(&mut other, &[DRAW]).await > between);
+    });
+}
+
+/// The first statement is the same each time, and what follows it is not.
+#[test]
+fn a_wrong_forecast_skips_no_number() {
+    tell(async |bank| {
+        let mut teller = rehearse(bank, &[POST, MAIL]).await;
+        let (mut posts, mut mails) = (REHEARSALS, REHEARSALS);
+        let read = "SELECT 1 FROM accounts WHERE id = bob";
+        for unusual in [&[POST][..], &[POST, MAIL, MAIL], &[POST, read, MAIL]] {
+            for whole in [unusual].into_iter().chain([&[POST, MAIL][..]; 20]) {
+                teller.run(&whole.join("; ")).await.unwrap();
+                posts += 1;
+                mails += whole.iter().filter(|it| **it == MAIL).count() as i64;
+            }
+        }
+        let last = "SELECT max(id), (SELECT max(id) FROM mails) FROM posts";
+        assert_eq!(teller.run(last).await.unwrap().integers(), [[posts, mails]]);
     });
 }

@@ -9,6 +9,7 @@ mod advisory;
 mod backdating;
 mod backups;
 mod blind;
+mod cached_numbers;
 mod changes;
 mod commits;
 mod containment;

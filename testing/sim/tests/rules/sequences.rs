@@ -197,3 +197,60 @@ fn a_writer_whose_draw_is_overtaken_by_an_alter_is_shown_no_repeated_number() {
         writer.run("COMMIT").await.unwrap();
     });
 }
+
+/// Draws 5,000 numbers every 10 ms for a second, and returns the last.
+async fn rush(bank: &Bank<'_>, teller: &mut Teller) -> i64 {
+    teller
+        .run("ALTER SEQUENCE tickets CACHE 5000")
+        .await
+        .unwrap();
+    let (began, mut last) = (bank.sim.now(), 0);
+    while bank.sim.now() - began < SECOND {
+        last = draw_a_cacheful(teller).await;
+        bank.sim.sleep(10 * MILLISECOND).await;
+    }
+    last
+}
+
+async fn draw_a_cacheful(teller: &mut Teller) -> i64 {
+    teller.run("DISCARD SEQUENCES").await.unwrap();
+    draw(teller).await + 4999
+}
+
+#[test]
+fn a_busy_sequence_gives_thousands_of_numbers_without_waiting_for_its_log() {
+    tell(async |bank| {
+        let (mut first, ..) = open_sequence(bank).await;
+        rush(bank, &mut first).await;
+        bank.slow_down_disks(500 * MILLISECOND);
+        for _ in 0..2 {
+            (bank.within(100 * MILLISECOND, draw_a_cacheful(&mut first))).await;
+        }
+    });
+}
+
+#[test]
+fn a_crash_skips_at_most_a_tenth_of_a_seconds_draws_and_few_once_a_rush_is_over() {
+    tell(async |bank| {
+        let (mut first, mut second, group) = open_sequence(bank).await;
+        let last = rush(bank, &mut first).await;
+        bank.cluster.leader(group).unwrap().crash();
+        let skipped = draw(&mut second).await - last - 1;
+        assert!((0..=50_000).contains(&skipped), "{skipped}");
+    });
+    tell_catching(&["keep-a-rushs-reserve"], async |bank| {
+        let (mut first, _, group) = open_sequence(bank).await;
+        let mut last = integer(
+            &mut first,
+            "SELECT max(nextval('tickets')) FROM generate_series(1, 5000)",
+        )
+        .await;
+        for _ in 0..30 {
+            bank.sim.sleep(100 * MILLISECOND).await;
+            last = draw(&mut first).await;
+        }
+        bank.cluster.leader(group).unwrap().crash();
+        let skipped = draw(&mut first).await - last - 1;
+        assert!((0..=1024).contains(&skipped), "{skipped}");
+    });
+}

@@ -15,7 +15,7 @@ use super::bank::{
     DUPLICATE_TABLE, INDEX, MAX_ACCOUNTS, OPENING_BALANCE, SETUP_TIMEOUT, TABLES, UNDEFINED_TABLE,
     UNIQUE_VIOLATION, already_done,
 };
-use super::outbox;
+use super::{cached_entries, outbox};
 use crate::Target;
 use crate::connection::Error;
 use crate::random::Random;
@@ -49,6 +49,7 @@ pub async fn load(
     if options.replace {
         for table in outbox::TABLES
             .into_iter()
+            .chain([cached_entries::TABLE])
             .chain(TABLES.map(|it| it.0).into_iter().rev())
         {
             let drop = format!("DROP TABLE {table}");
@@ -62,6 +63,7 @@ pub async fn load(
     }
     apply_once(&mut session, INDEX, DUPLICATE_TABLE).await?;
     outbox::create(&mut session).await?;
+    cached_entries::create(&mut session).await?;
 
     let accounts = options.accounts;
     progress.set_length(accounts as u64);

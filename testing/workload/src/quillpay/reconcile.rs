@@ -278,7 +278,7 @@ impl<'a> Reconciler<'a> {
 fn entries_of(record: &Record, sequence: u64) -> Option<[(i64, i64); 2]> {
     let has_entries = matches!(
         record.traffic.mix.style(sequence as usize),
-        Style::Ledger | Style::Wallet
+        Style::Ledger | Style::Wallet | Style::LedgerCached
     );
     match has_entries.then(|| record.traffic.posting(sequence))? {
         Posting::Transfer {

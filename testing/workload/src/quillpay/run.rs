@@ -40,8 +40,9 @@ pub struct RunOptions {
     /// [default: a closed loop, in which each client sends as fast as it is answered]
     #[arg(long, value_parser = value_parser!(u64).range(1..=MAX_RATE))]
     pub rate: Option<u64>,
-    /// How a transfer is written. In one round trip: pipelined, returning, idempotent or ledger. In
-    /// several: guarded, interactive, read-committed or orm. A list with commas, or all, is a mix
+    /// How a transfer is written. In one round trip: pipelined, returning, idempotent, ledger,
+    /// ledger-cached or wallet. In several: guarded, interactive, read-committed or orm. A list with
+    /// commas, or all, is a mix
     #[arg(long, default_value = "pipelined")]
     pub style: Mix,
     /// hot (1% of accounts take 30%), zipf (exponent 0.99), zipf:EXPONENT, or merchant (every
@@ -128,6 +129,7 @@ impl Run {
         let mut session = Session::new(target, 0, &[]);
         let bank = Bank::read(&mut session).await?;
         super::outbox::create(&mut session).await?;
+        super::cached_entries::create(&mut session).await?;
         let traffic = Traffic {
             bank,
             run: claim_run_number(&mut session).await?,

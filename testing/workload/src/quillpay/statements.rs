@@ -61,6 +61,12 @@ pub const ADD_ENTRIES: Statement = statement(
      RETURNING id",
     5,
 );
+pub const ADD_CACHED_ENTRIES: Statement = statement(
+    "add_cached_entries",
+    "INSERT INTO bank_cached_entries (transfer, account, amount) VALUES ($1, $2, $3), ($1, $4, $5) \
+     RETURNING id",
+    5,
+);
 pub const COUNT_TURNOVER: Statement = statement(
     "count_turnover",
     "UPDATE bank_turnover SET total = total + $1, updated_at = now() WHERE currency = 'EUR'",
@@ -96,6 +102,7 @@ pub const STATEMENTS: &[Statement] = &[
     ADD_TRANSFER_IF_NEW,
     TRANSFER_IF_NEW,
     ADD_ENTRIES,
+    ADD_CACHED_ENTRIES,
     COUNT_TURNOVER,
     ADD_NOTICE,
     ADD_CASH,

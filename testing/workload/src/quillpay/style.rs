@@ -28,6 +28,8 @@ pub enum Style {
     Orm,
     /// As `ledger`, and it also adds to one shared total, and writes to an outbox with a currency.
     Wallet,
+    /// As `ledger`, but each session caches its entries' numbers, which are then in no order.
+    LedgerCached,
 }
 
 /// One or more styles, which a run's transfers take in turn.
@@ -45,6 +47,7 @@ impl Mix {
         Style::Idempotent,
         Style::Ledger,
         Style::Wallet,
+        Style::LedgerCached,
     ]);
     /// The styles that wait for an answer while they hold locks.
     pub const CONVERSATIONAL: Self = Self::of(&[

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 use super::Style;
 use super::settlement::Answer;
 use super::statements::{
-    ADD_ENTRIES, ADD_NOTICE, ADD_TRANSFER, ADD_TRANSFER_IF_NEW, BEGIN, BEGIN_READ_COMMITTED,
-    COMMIT, COUNT_TURNOVER, CREDIT, CREDIT_IF_COVERED, CREDIT_RETURNING, LOCK_BALANCE, SET_BALANCE,
-    Step, TRANSFER_IF_NEW, one_by_one, together,
+    ADD_CACHED_ENTRIES, ADD_ENTRIES, ADD_NOTICE, ADD_TRANSFER, ADD_TRANSFER_IF_NEW, BEGIN,
+    BEGIN_READ_COMMITTED, COMMIT, COUNT_TURNOVER, CREDIT, CREDIT_IF_COVERED, CREDIT_RETURNING,
+    LOCK_BALANCE, SET_BALANCE, Step, TRANSFER_IF_NEW, one_by_one, together,
 };
 use crate::connection::{Error, Reply, Statement};
 use crate::target::TcpConnection;
@@ -50,7 +50,9 @@ impl Transfer {
             Style::ReadCommitted => {
                 one_by_one(to, &self.steps(&BEGIN_READ_COMMITTED, &CREDIT)).await?;
             }
-            Style::Ledger | Style::Wallet => self.send_with_entries(to, style).await?,
+            Style::Ledger | Style::Wallet | Style::LedgerCached => {
+                self.send_with_entries(to, style).await?
+            }
             Style::Returning => {
                 let steps = self.steps(&BEGIN_READ_COMMITTED, &CREDIT_RETURNING);
                 return self.committed(together(to, &steps).await?.column()?.map(Some));
@@ -75,7 +77,11 @@ impl Transfer {
     async fn send_with_entries(&self, to: &mut TcpConnection, style: Style) -> Result<(), Error> {
         let [[to_low, low], [to_high, high]] = self.legs;
         let entries = [self.row[0], low, to_low, high, to_high];
-        let entries: Step<'_> = (&ADD_ENTRIES, &entries, "INSERT 0 2");
+        let add_entries = match style {
+            Style::LedgerCached => &ADD_CACHED_ENTRIES,
+            _ => &ADD_ENTRIES,
+        };
+        let entries: Step<'_> = (add_entries, &entries, "INSERT 0 2");
         let [begin, first, second, insert, commit] = self.steps(&BEGIN_READ_COMMITTED, &CREDIT);
         let notice = [self.row[0], self.row[3]];
         let count: Step<'_> = (&COUNT_TURNOVER, &notice[1..], "UPDATE 1");

@@ -9,6 +9,7 @@ use indicatif::ProgressBar;
 
 use super::audit::BEGIN_SNAPSHOT;
 use super::bank::{Bank, SETUP_TIMEOUT, UNDEFINED_TABLE};
+use super::cached_entries;
 use super::reconcile::Reconciler;
 use super::{Posting, Reconciliation, Record};
 use crate::Target;
@@ -62,6 +63,12 @@ async fn reconcile(
     progress: &ProgressBar,
 ) -> Result<Reconciliation, Error> {
     let mut reconciler = Reconciler::new(bank, records);
+    let probe = format!("SELECT 1 FROM {} LIMIT 0", cached_entries::TABLE);
+    let has_cached_entries = match connection.query(&probe).await {
+        // A bank that only an earlier release has run has no such table.
+        Err(error) if error.has_code(UNDEFINED_TABLE) => false,
+        found => found.map(|_| true)?,
+    };
     connection.query(BEGIN_SNAPSHOT).await?;
 
     let transfers = "transfers (id, payer, payee, amount)";
@@ -84,9 +91,13 @@ async fn reconcile(
     };
     stream(connection, "cash (id, account, amount)", progress, cash).await?;
 
-    let entries = "entries (transfer, account, amount)";
-    let entry = |[transfer, account, amount]: [i64; 3]| reconciler.entry(transfer, account, amount);
-    stream(connection, entries, progress, entry).await?;
+    let cached = format!("{} (transfer, account, amount)", cached_entries::TABLE);
+    let tables = ["entries (transfer, account, amount)"].into_iter();
+    for entries in tables.chain(has_cached_entries.then_some(&*cached)) {
+        let entry =
+            |[transfer, account, amount]: [i64; 3]| reconciler.entry(transfer, account, amount);
+        stream(connection, entries, progress, entry).await?;
+    }
 
     let account = |[id, balance]: [i64; 2]| reconciler.account(id, balance);
     stream(connection, "accounts (id, balance)", progress, account).await?;

@@ -47,7 +47,7 @@ pub use lookahead::Lookahead;
 pub use replication::NamedRow;
 pub use restore::{Checkpoint, StatementStart, Undo};
 pub use statements::Described;
-pub use templates::{Pipeline, PipelineOutcome, Templated};
+pub use templates::{Pipeline, PipelineOutcome, Templated, WantedNumbers};
 
 use crate::variables::Severity;
 use crate::{Cause, Engine, Failure, Prepared, SessionState, SimpleStatement};

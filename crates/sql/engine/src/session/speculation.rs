@@ -62,6 +62,8 @@ pub struct Bet {
     retries: u32,
     /// That of its first statement.
     track_record: Rc<TrackRecord>,
+    /// How often the session had used a sequence before it.
+    sequence_uses: u64,
 }
 
 /// A statement that has been answered provisionally.
@@ -136,6 +138,7 @@ impl SpeculationState {
                 answers: Vec::with_capacity(4),
                 retries,
                 track_record: track_record.clone(),
+                sequence_uses: invocation.session_state.sequences.borrow().uses(),
             }));
         }
         match self {
@@ -245,7 +248,9 @@ impl SpeculationState {
             }
             Err(error) => {
                 let retries = (!has_timeout).then_some(retries);
-                Self::after(error, answers, &bet.track_record, retries, has_drawn)
+                let uses = session_state.sequences.borrow().uses();
+                let has_numbers = has_drawn || uses != bet.sequence_uses;
+                Self::after(error, answers, &bet.track_record, retries, has_numbers)
             }
         };
         *self = Self::Lost {
@@ -262,7 +267,7 @@ impl SpeculationState {
         answers: &[Answer],
         track_record: &TrackRecord,
         retries: Option<u32>,
-        has_drawn: bool,
+        has_numbers: bool,
     ) -> Self {
         match (error, retries) {
             (WriteSetError::TimedOut, Some(times @ ..MAX_BLIND_RETRIES)) => {
@@ -273,8 +278,9 @@ impl SpeculationState {
                 track_record.note_miss();
                 Self::Ordinary
             }
-            // Its numbers will be given back, so no client may see an error that could show them.
-            (WriteSetError::Round(..), _) if has_drawn => Self::Ordinary,
+            // Its numbers go back to their sequence or to the session's cache, so no client may see an
+            // error that could show them.
+            (WriteSetError::Round(..), _) if has_numbers => Self::Ordinary,
             (WriteSetError::Round(round, error), _) => Self::replaying(answers, round, error),
             _ => Self::Ordinary,
         }

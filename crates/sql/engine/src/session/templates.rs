@@ -4,6 +4,8 @@
 //! a transaction can be given up at any point, and several can be gathered before any is committed.
 //! If the commit of a lone one fails, the session is left as a failed speculation would leave it.
 
+mod numbers;
+
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -16,19 +18,14 @@ use stats::Ending;
 use types::Value;
 use types::time::Style;
 
-use super::speculation::{
-    Answer, MAX_BACKDATING_RETRIES, SpeculationState, make_ready_to_draw_again, must_backdate_all,
-};
+pub use self::numbers::WantedNumbers;
+use self::numbers::{Earlier, FirstDraw};
+use super::speculation::{Answer, SpeculationState, must_backdate_all};
 use super::{Block, Described, Session};
 use crate::execute::{Follower, Services, Tally, Unexpected};
-use crate::forecast::Forecast;
 use crate::route::{self, Circumstances, Route, Standing};
 use crate::track_record::TrackRecord;
 use crate::{CommandTag, Failure, Invocation, LateRows, Origin, Prepared, SessionState, Templates};
-
-/// How often one may draw again that has failed in a wave. Run in the ordinary way, it would hold the
-/// crowded row for as long as a whole wave does.
-const MAX_REDRAWS_IN_WAVES: u32 = 5;
 
 /// A transaction that is being gathered by templates.
 pub struct Templated {
@@ -49,6 +46,7 @@ pub struct Templated {
     level: Option<IsolationLevel>,
     /// Its numbers, and those of the earlier transactions.
     tally: Tally,
+    first_draw: Option<FirstDraw>,
 }
 
 /// A statement, as the statistics count it.
@@ -68,6 +66,7 @@ pub struct Pipeline {
     answers: SmallVec<[Answer; 4]>,
     original: String,
     track_record: Rc<TrackRecord>,
+    first_draw: Option<FirstDraw>,
 }
 
 /// What came of committing a [`Pipeline`]. The rows are for the [`LateRows`] of its statements.
@@ -91,6 +90,7 @@ impl Pipeline {
             answers: first.answers,
             original: first.original,
             track_record,
+            first_draw: first.first_draw,
         })
     }
 
@@ -105,11 +105,6 @@ impl Pipeline {
 
     pub fn catalog_epoch(&self) -> CatalogEpoch {
         self.batch.catalog_epoch()
-    }
-
-    /// Whether it must be gathered again, once its numbers have been [drawn](Session::draw_for).
-    pub fn lacks_numbers(&self) -> bool {
-        self.tally.has_stand_ins()
     }
 }
 
@@ -225,6 +220,7 @@ impl Session {
             original: String::new(),
             level: self.session_state.variables.named_default_isolation(),
             tally,
+            first_draw: None,
         }
     }
 
@@ -259,6 +255,7 @@ impl Session {
             (txn.gathered).get_or_insert_with(|| (empty(), track_record.clone()));
         let is_checked = engine.executor().settings.templates == Templates::Check;
         let before = is_checked.then(|| (write_set.clone(), txn.tally.clone()));
+        let earlier = Earlier::of(&txn.tally, write_set);
         let follower = Follower {
             services: Services {
                 executor: engine.executor(),
@@ -274,17 +271,15 @@ impl Session {
             earlier_echoes: txn.earlier_echoes,
         };
         let draws = &session_state.blind_draws;
-        let lacked_numbers = txn.tally.has_stand_ins();
         let (tag, rows) = txn
             .tally
             .lend(draws, || follower.follow(&permitted, template))?;
-        let is_first_draw = txn.tally.has_stand_ins() && !lacked_numbers;
-        let is_worth_a_try = || write_set.may_join_a_wave() || first.forecast.is_worth_a_try();
-        Unexpected::unless(!is_first_draw || is_worth_a_try())?;
+        earlier.note_first_draw(&txn.tally, track_record, &mut txn.first_draw);
+        earlier.check_worth_drawing(&txn.tally, write_set, first)?;
         if let Some((before, numbers)) = before.filter(|_| !txn.tally.has_stand_ins()) {
             engine.check_template(invocation, (tag, &rows), (&before, write_set), &numbers);
         }
-        if !txn.tally.is_empty() && must_backdate_all(write_set, txn.level) {
+        if txn.tally.has_ordered_numbers() && must_backdate_all(write_set, txn.level) {
             write_set.backdate(draws.borrow().since().unwrap_or_default());
         }
         if txn.block == Block::Idle {
@@ -294,70 +289,6 @@ impl Session {
         txn.note_call(prepared, origin, tag.rows());
         txn.answers.push(Answer { plan, tag, rounds });
         Ok((tag, rows, Some(description)))
-    }
-
-    /// Draws the numbers that `pipeline` lacks.
-    pub async fn draw_for(&self, pipeline: Pipeline) -> Result<(), Failure> {
-        let (state, write_set) = (&self.session_state, pipeline.batch.into_write_set());
-        if !state.blind_draws.borrow().is_empty() {
-            self.give_back_numbers().await;
-        }
-        // To wait for a wave is to wait for a lock.
-        let may_wait = state.variables.timeouts().lock.is_none();
-        let rows = may_wait.then(|| write_set.added_rows());
-        (state.draw_for(
-            &pipeline.tally,
-            rows.unwrap_or_default(),
-            self.engine.coordinator(),
-        ))
-        .await
-    }
-
-    /// Gives back the numbers of a pipeline that has left no trace.
-    pub async fn give_back_numbers(&self) {
-        let draws = self.session_state.blind_draws.take();
-        draws
-            .keep_none(self.engine.host(), self.engine.coordinator())
-            .await;
-    }
-
-    /// Keeps a pipeline's numbers or gives them back. Returns whether it should draw again.
-    async fn settle_numbers(
-        &mut self,
-        (tally, forecast): (&Tally, &Rc<Forecast>),
-        error: Option<&WriteSetError>,
-        (is_batch, may_join_a_wave): (bool, bool),
-    ) -> bool {
-        let (engine, state) = (&self.engine, &self.session_state);
-        let redraws = std::mem::take(&mut self.redraws);
-        state.blind_draws.borrow_mut().answer_to(forecast);
-        let max_redraws = match &*state.blind_draws.borrow() {
-            draws if draws.rank().is_some() => MAX_REDRAWS_IN_WAVES,
-            draws if draws.is_bleak() && !may_join_a_wave => 0,
-            _ => MAX_BACKDATING_RETRIES,
-        };
-        match error {
-            None | Some(WriteSetError::OutcomeUnknown(_)) => {
-                tally.charge_to(state);
-                state
-                    .blind_draws
-                    .take()
-                    .keep_used(engine.host(), engine.coordinator())
-                    .await;
-            }
-            Some(_) if is_batch => self.give_back_numbers().await,
-            Some(WriteSetError::Overtaken) if redraws < max_redraws => {
-                let is_ready = Box::pin(make_ready_to_draw_again(engine, state)).await;
-                self.redraws = if is_ready || may_join_a_wave {
-                    redraws + 1
-                } else {
-                    0
-                };
-            }
-            // The plain path gives them back.
-            Some(_) => {}
-        }
-        self.redraws > 0
     }
 
     /// Drop this, and the outcome is unknown. `unnamed` is the statement that the pipeline leaves.
@@ -370,29 +301,18 @@ impl Session {
             // The plain path meets the error again, and tells the client.
             return PipelineOutcome::Failed;
         }
-        let (mut write_set, timeouts) = (pipeline.batch.into_write_set(), self.blind_timeouts());
-        write_set.set_rank(self.session_state.blind_draws.borrow().rank());
-        if self.redraws > 0 {
-            write_set.note_redrawn();
-        }
+        let (write_set, timeouts) = (pipeline.batch.into_write_set(), self.blind_timeouts());
         let (is_batch, has_timeout) = (write_set.is_batch(), timeouts.at_most.is_some());
-        let kind = (is_batch, write_set.may_join_a_wave());
         let mut transactions = pipeline.calls.chunk_by(|_, next| !next.is_first);
         self.count(transactions.next().unwrap_or_default(), &pipeline.original);
-        assert!(
-            !pipeline.tally.has_stand_ins(),
-            "its numbers have been drawn"
-        );
-        let coordinator = self.engine.coordinator();
-        let outcome = coordinator.commit_write_set(write_set, timeouts).await;
         let has_drawn = !self.session_state.blind_draws.borrow().is_empty();
-        if has_drawn {
-            let numbers = (&pipeline.tally, &pipeline.track_record.forecast);
-            if Box::pin(self.settle_numbers(numbers, outcome.as_ref().err(), kind)).await {
-                self.activity().retry();
-                return PipelineOutcome::Refused;
-            }
-        }
+        let numbers = (&pipeline.tally, pipeline.first_draw.as_ref());
+        let forecast = &pipeline.track_record.forecast;
+        let committing = self.commit_with_numbers((write_set, timeouts), numbers, forecast);
+        let Some(outcome) = committing.await else {
+            self.activity().retry();
+            return PipelineOutcome::Refused;
+        };
         let outcome = match outcome {
             Ok(commit) => {
                 self.activity().end_transaction(Ending::Commit);
@@ -417,7 +337,8 @@ impl Session {
                 pipeline.track_record.note_try();
                 let (answers, retries) = (&pipeline.answers, (!has_timeout).then_some(0));
                 let record = &pipeline.track_record;
-                let next = SpeculationState::after(error, answers, record, retries, has_drawn);
+                let has_numbers = has_drawn || !pipeline.tally.is_empty();
+                let next = SpeculationState::after(error, answers, record, retries, has_numbers);
                 self.speculation_state = next;
                 return PipelineOutcome::Failed;
             }

@@ -56,6 +56,8 @@ pub struct Connection<'a> {
     reported: Reported,
     progress: Progress,
     window: Window,
+    /// Whether the last transaction that followed templates came with others, as the next is then expected to.
+    is_pipelining: bool,
     /// How long the running step took in the earlier runs of its transaction that it failed.
     time_spent: Duration,
     blind_wait: Option<retry::BlindWait>,
@@ -134,6 +136,7 @@ impl<'a> Connection<'a> {
             reported,
             progress,
             window: Window::default(),
+            is_pipelining: false,
             time_spent: Duration::ZERO,
             blind_wait: None,
             is_idle: Cell::new(true),

@@ -6,12 +6,12 @@
 
 use base::effort;
 use base::waiting::announced;
-use engine::{Cause, Failure, Pipeline, PipelineOutcome};
+use engine::{Cause, Failure, Pipeline, PipelineOutcome, WantedNumbers};
 use futures_lite::future::{or, poll_once};
 
 use super::Connection;
 use super::statement::interruption;
-use super::template::Position;
+use super::template::{First, Position, Reading};
 use crate::error::Error;
 use crate::socket::Mark;
 use crate::wire::Batch;
@@ -51,12 +51,20 @@ impl Connection<'_> {
     /// Returns false if the next transaction must take the plain path.
     pub(super) async fn follow_templates(&mut self) -> Result<bool, Error> {
         let mark = self.output.mark();
-        let Some(gathered) = self.gather_all(self.window.0) else {
+        let mut pipeline = None;
+        let Some(first) = self.gather_first(&mut pipeline) else {
             return Ok(false);
         };
         self.time_spent = self.time_spent_blind();
         let began = (self.session.statement_timeout()).map(|_| self.service.host.now());
-        let (pipeline, count, end) = match self.make_ready(gathered, mark).await {
+        let ready = match first {
+            First::Whole(end) => {
+                let gathered = self.gather_more(pipeline, end, self.window.0);
+                self.make_ready(gathered, mark).await
+            }
+            First::Paused(paused) => Box::pin(self.draw_and_go_on(*paused, mark)).await,
+        };
+        let (pipeline, count, end) = match ready {
             Ok(Some(gathered)) => gathered,
             Ok(None) => {
                 began.inspect(|it| self.note_blind_wait(*it));
@@ -132,23 +140,50 @@ impl Connection<'_> {
         Ok(true)
     }
 
-    /// Waits for its turn. If it lacks numbers, draws those and gathers again, with the answers from `mark` on.
-    async fn make_ready(
+    /// Draws the numbers that are forecast for a lone transaction, and gathers the rest of it.
+    async fn draw_and_go_on(
         &mut self,
-        gathered: Gathered,
+        (reading, mut wanted): (Reading, WantedNumbers),
         mark: Mark,
     ) -> Result<Option<Gathered>, Error> {
         self.take_turn().await?;
-        if !gathered.0.lacks_numbers() {
-            return Ok(Some(gathered));
+        if !self.draw(&mut wanted).await? {
+            self.output.rewind(mark);
+            return Ok(None);
         }
-        self.output.rewind(mark);
-        let (pipeline, count, _) = gathered;
-        let epoch = pipeline.catalog_epoch();
-        let drawing = announced(&self.service.host, self.session.draw_for(pipeline));
+        if let Some((pipeline, end)) = self.gather_rest(reading, mark) {
+            self.is_pipelining = self.has_more_after(&end);
+            return Ok(Some((pipeline, 1, end)));
+        }
+        base::rare!("postgres: a forecast of a template's numbers is wrong");
+        wanted.note_miss();
+        self.session.give_back_numbers().await;
+        let gathered = self.gather_all(1);
+        self.make_ready(gathered, mark).await
+    }
+
+    /// Returns whether the session now has the numbers.
+    async fn draw(&self, wanted: &mut WantedNumbers) -> Result<bool, Error> {
+        let drawing = announced(&self.service.host, self.session.draw_for(wanted));
         let stop = interruption(&self.service.host, &self.seat, self.time_left());
-        let drawn = Box::pin(or(async { Ok(drawing.await) }, stop)).await?;
-        let gathered = drawn.ok().and_then(|()| self.gather_all(count));
+        or(async { Ok(drawing.await.is_ok()) }, stop).await
+    }
+
+    /// Waits for its turn. If it lacks numbers, draws those and gathers again, with the answers from `mark` on.
+    async fn make_ready(
+        &mut self,
+        gathered: Option<Gathered>,
+        mark: Mark,
+    ) -> Result<Option<Gathered>, Error> {
+        self.take_turn().await?;
+        let (pipeline, count) = match gathered {
+            Some((pipeline, count, _)) if pipeline.lacks_numbers() => (pipeline, count),
+            gathered => return Ok(gathered),
+        };
+        self.output.rewind(mark);
+        let epoch = pipeline.catalog_epoch();
+        let is_drawn = Box::pin(self.draw(&mut pipeline.into_wanted_numbers())).await?;
+        let gathered = is_drawn.then(|| self.gather_all(count)).flatten();
         // Its commit must confirm the definitions under which it drew.
         let is_ready = |(pipeline, ..): &Gathered| {
             !pipeline.lacks_numbers()
@@ -164,8 +199,19 @@ impl Connection<'_> {
     }
 
     fn gather_all(&mut self, most: usize) -> Option<Gathered> {
-        let (mut pipeline, mut count) = (None, 1);
-        let mut end = self.gather(self.position(), &mut pipeline)?;
+        let mut pipeline = None;
+        let end = self.gather(self.position(), &mut pipeline)?;
+        self.gather_more(pipeline, end, most)
+    }
+
+    /// Adds to a `pipeline` of one transaction, which ends at `end`, until it has `most`.
+    fn gather_more(
+        &mut self,
+        mut pipeline: Option<Pipeline>,
+        mut end: Position,
+        most: usize,
+    ) -> Option<Gathered> {
+        let mut count = 1;
         while count < most
             && self.has_more_after(&end)
             && !effort::is_slice_spent()
@@ -173,6 +219,7 @@ impl Connection<'_> {
         {
             (end, count) = (next, count + 1);
         }
+        self.is_pipelining = count > 1 || self.has_more_after(&end);
         Some((pipeline?, count, end))
     }
 

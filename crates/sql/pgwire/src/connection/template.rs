@@ -6,7 +6,9 @@
 use std::rc::Rc;
 
 use base::effort::{self, Fault};
-use engine::{Block, CommandTag, Described, Pipeline, Templated, Unexpected};
+use engine::{
+    Block, CommandTag, Described, Pipeline, Prepared, Templated, Unexpected, WantedNumbers,
+};
 use types::wire::Encoding;
 
 use super::Connection;
@@ -41,10 +43,40 @@ struct UnnamedPortal {
 }
 
 /// One transaction that is being read.
-struct Reading {
+pub(super) struct Reading {
     at: Position,
     txn: Templated,
     portal: Option<UnnamedPortal>,
+}
+
+/// How far the first transaction has been read.
+pub(super) enum First {
+    /// To its end, which is here.
+    Whole(Position),
+    /// To just before the statement that is forecast to use the first of these numbers.
+    Paused(Box<(Reading, WantedNumbers)>),
+}
+
+impl Reading {
+    /// For one that has been read to its end, which is returned.
+    fn add_to(self, pipeline: &mut Option<Pipeline>) -> Result<Position, Unexpected> {
+        match pipeline {
+            Some(pipeline) => pipeline.push(self.txn)?,
+            None => *pipeline = Some(Pipeline::new(self.txn)?),
+        }
+        Ok(self.at)
+    }
+
+    /// The statement that its next step runs, if that runs any.
+    fn next_statement(&self) -> Option<&Prepared> {
+        match (&self.at.query, &self.portal) {
+            (Some(query), _) => Some(&query.statements[query.next].prepared),
+            (None, Some(portal)) if self.at.batch.tags().next() == Some(b'E') => {
+                portal.bound.statement.prepared.as_deref()
+            }
+            _ => None,
+        }
+    }
 }
 
 #[derive(PartialEq, Eq)]
@@ -71,38 +103,84 @@ impl Connection<'_> {
         start: Position,
         pipeline: &mut Option<Pipeline>,
     ) -> Option<Position> {
-        let mark = self.output.mark();
-        let gathered = effort::within(effort::SLICE, || {
-            let mut reading = Reading {
-                at: start,
-                txn: self.session.begin_templated(pipeline.as_ref()),
-                portal: None,
-            };
-            self.read_transaction(&mut reading, pipeline.as_ref())?;
-            let Reading { at, txn, .. } = reading;
-            match pipeline {
-                Some(pipeline) => pipeline.push(txn)?,
-                None => *pipeline = Some(Pipeline::new(txn)?),
-            }
-            Ok::<_, Unexpected>(at)
-        });
-        match gathered {
-            Ok(Ok(end)) => return Some(end),
+        self.attempt(self.output.mark(), |this| {
+            let mut reading = this.begin_reading(start, pipeline.as_ref());
+            this.read_transaction(&mut reading, pipeline.as_ref(), false)?;
+            reading.add_to(pipeline)
+        })
+    }
+
+    /// The same for the next transaction. If that is likely to come alone, this stops where its numbers can be drawn.
+    pub(super) fn gather_first(&mut self, pipeline: &mut Option<Pipeline>) -> Option<First> {
+        self.attempt(self.output.mark(), |this| {
+            let mut reading = this.begin_reading(this.position(), None);
+            Ok(
+                match this.read_transaction(&mut reading, None, !this.is_pipelining)? {
+                    Some(wanted) => First::Paused(Box::new((reading, wanted))),
+                    None => First::Whole(reading.add_to(pipeline)?),
+                },
+            )
+        })
+    }
+
+    /// Goes on with a [paused](First::Paused) transaction, whose answers begin at `mark`. Fails unless its numbers serve.
+    pub(super) fn gather_rest(
+        &mut self,
+        mut reading: Reading,
+        mark: Mark,
+    ) -> Option<(Pipeline, Position)> {
+        self.attempt(mark, |this| {
+            let mut pipeline = None;
+            this.read_transaction(&mut reading, None, false)?;
+            let end = reading.add_to(&mut pipeline)?;
+            Ok((
+                pipeline
+                    .filter(Pipeline::has_its_numbers)
+                    .ok_or(Unexpected)?,
+                end,
+            ))
+        })
+    }
+
+    /// If `work` fails, the answers from `mark` on are taken back.
+    fn attempt<T>(
+        &mut self,
+        mark: Mark,
+        work: impl FnOnce(&mut Self) -> Result<T, Unexpected>,
+    ) -> Option<T> {
+        match effort::within(effort::SLICE, || work(self)) {
+            Ok(Ok(done)) => return Some(done),
             Err(Fault::Bug(bug)) if bug.starts_with(engine::TEMPLATE_DIFFERS) => panic!("{bug}"),
             Ok(Err(Unexpected)) | Err(_) => self.output.rewind(mark),
         }
         None
     }
 
+    fn begin_reading(&self, start: Position, earlier: Option<&Pipeline>) -> Reading {
+        Reading {
+            at: start,
+            txn: self.session.begin_templated(earlier),
+            portal: None,
+        }
+    }
+
+    /// Reads to the transaction's end. If it `may_pause`, it may instead return the numbers that it is about to need.
     fn read_transaction(
         &mut self,
         reading: &mut Reading,
         earlier: Option<&Pipeline>,
-    ) -> Result<(), Unexpected> {
+        may_pause: bool,
+    ) -> Result<Option<WantedNumbers>, Unexpected> {
         // Only the plain path converts text.
         Unexpected::unless(self.session.encoding() == Encoding::Utf8)?;
         loop {
             effort::spend(EFFORT_FOR_A_MESSAGE);
+            if may_pause
+                && let Some(next) = reading.next_statement()
+                && let Some(wanted) = self.session.forecast_numbers(&reading.txn, next)
+            {
+                return Ok(Some(wanted));
+            }
             let step = if let Some(query) = reading.at.query.take() {
                 self.read_statement(reading, query)?
             } else if let Some(frame) = reading.at.batch.next() {
@@ -113,7 +191,7 @@ impl Connection<'_> {
             };
             Unexpected::unless(!self.output.is_full())?;
             if step == Step::Commits {
-                return Ok(());
+                return Ok(None);
             }
         }
     }

@@ -149,20 +149,42 @@ impl WriteSet {
         self.rounds.iter().flatten()
     }
 
-    fn additions(&self) -> impl Iterator<Item = &(Key, Change)> {
+    /// The keys of the additions among its first `count` changes, each with that change's place.
+    fn additions(&self, count: usize) -> impl Iterator<Item = (usize, &Key)> {
         let adds = |it: &Change| matches!(it, Change::Mutate(it, _) if it.echo == Echo::Nothing && it.is_additive());
-        let backdated = self.changes().take(self.backdated.map_or(0, |it| it.count));
-        backdated.filter(move |(_, change)| adds(change) && takes_a_turn(change))
+        let changes = self.changes().take(count).enumerate();
+        let additions =
+            changes.filter(move |(_, (_, change))| adds(change) && takes_a_turn(change));
+        additions.map(|(place, (key, _))| (place, key))
+    }
+
+    fn backdated_count(&self) -> usize {
+        self.backdated.map_or(0, |it| it.count)
     }
 
     pub fn added_rows(&self) -> AddedRows {
+        self.rows_added_within(self.backdated_count())
+    }
+
+    /// What its [added rows](Self::added_rows) will be, if it uses a number next and adds to no row after that.
+    pub fn rows_added_so_far(&self) -> AddedRows {
+        self.rows_added_within(usize::MAX)
+    }
+
+    fn rows_added_within(&self, count: usize) -> AddedRows {
         let mut rows = AddedRows::new();
-        for (key, _) in self.additions() {
+        for (_, key) in self.additions(count) {
             if !rows.contains(key) {
                 rows.push(key.clone());
             }
         }
         rows
+    }
+
+    /// Whether its first `rounds` have all of its [added rows](Self::added_rows).
+    pub fn adds_only_within(&self, rounds: usize) -> bool {
+        let within: usize = self.rounds.iter().take(rounds).map(Vec::len).sum();
+        (self.additions(self.backdated_count())).all(|(place, _)| place < within)
     }
 
     /// All of its numbers must have been drawn with that rank.
@@ -176,7 +198,7 @@ impl WriteSet {
 
     /// Whether it has any [added rows](Self::added_rows).
     pub fn may_join_a_wave(&self) -> bool {
-        self.additions().next().is_some()
+        self.additions(self.backdated_count()).next().is_some()
     }
 
     /// Has it lock rows that it expects to exist, but will not look at.

@@ -87,6 +87,11 @@ impl Router {
         self.0.placement.lossless_since(present).await
     }
 
+    /// See [`Links::round`].
+    pub fn round(&self) -> Option<Duration> {
+        self.0.links.round()
+    }
+
     pub fn route(&self, slot: Slot) -> Route {
         let mut route_cache = self.0.route_cache.borrow_mut();
         route_cache.read(&self.0.placement.map());

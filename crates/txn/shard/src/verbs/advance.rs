@@ -6,6 +6,8 @@
 //! crash skips the rest of the reserve and repeats nothing. A leader that leaves on purpose, or
 //! whose sequence falls idle, logs the true position, and nothing is skipped.
 //!
+//! The reserve must last until the next is logged, so a busy sequence's is a [tenth of a second's](DrawRate) draws.
+//!
 //! A deposed leader may still have a reserve, and its numbers would be out of order. So the answer
 //! says how far the lease reaches, which the caller compares with a fresh timestamp, and a
 //! successor moves no sequence until that lease is over. If the timestamp comes too late, the caller asks
@@ -25,6 +27,7 @@ use protocol::{Advance, Advanced, Motion, Receipt, Refusal, Retrace, Retraced};
 use types::SqlError;
 use types::sequence::{CounterRow, Position, Progression, Run};
 
+use super::draw_rate::DrawRate;
 use crate::leader::Leader;
 use crate::machine::Command;
 use crate::mvcc::jumps::{CounterMove, next_jump};
@@ -33,7 +36,7 @@ use crate::resolved::counters::Counter;
 
 /// A sequence's first reserve, which is as large as PostgreSQL's.
 const MIN_RESERVE: u64 = 32;
-/// The reserve doubles whenever draws outrun the log, up to this.
+/// The reserve doubles whenever draws outrun the log, up to this. Only its rate takes it further.
 const MAX_RESERVE: u64 = 1024;
 /// A sequence that has not moved for this long gives back its reserve, and leaves memory.
 const IDLE_TIME: Duration = Duration::from_secs(1);
@@ -67,7 +70,9 @@ struct State {
     last_request: u64,
     /// The latest position that anyone may have been shown, and what had been used by then.
     shown: (u128, Position),
+    /// What it reserves at the least, whatever its rate.
     reserve: u64,
+    rate: DrawRate,
     used: u128,
     proposed: u128,
     logged: u128,
@@ -202,6 +207,7 @@ impl Leader {
             last_request: self.node.host.random(),
             shown: (0, row.position),
             reserve: MIN_RESERVE,
+            rate: DrawRate::default(),
             used: 0,
             proposed: 0,
             logged: 0,
@@ -224,6 +230,9 @@ impl Leader {
             let before = sequence.state.borrow().used;
             self.node.host.sleep(IDLE_TIME).await;
             if sequence.state.borrow().used != before {
+                if sequence.has_outlived_its_rate() {
+                    sequence.propose(&self, &sequence.give_back_reserve());
+                }
                 continue;
             }
             if sequence.has_reserve() {
@@ -262,13 +271,14 @@ impl OpenSequence {
             (state.progression, state.used) = (progression, state.proposed);
         }
         state.used += u128::from(run.count_left());
-        if state.used + u128::from(state.reserve / 2) <= state.proposed {
+        let lately = state.rate.note(run.count_left(), leader.node.host.now());
+        if state.used + u128::from(state.reserve.max(lately) / 2) <= state.proposed {
             return Some(run);
         }
         if state.used > state.logged && state.proposed > state.logged {
             state.reserve = MAX_RESERVE.min(2 * state.reserve);
         }
-        let (ahead, count) = progression.look_ahead(state.position, state.reserve);
+        let (ahead, count) = progression.look_ahead(state.position, state.reserve.max(lately));
         let covered = state.used + u128::from(count);
         if covered > state.proposed {
             state.proposed = covered;
@@ -326,6 +336,13 @@ impl OpenSequence {
     fn has_reserve(&self) -> bool {
         let state = self.state.borrow();
         state.proposed > state.used
+    }
+
+    /// Whether its reserve is larger than its draws have called for since this was last asked.
+    fn has_outlived_its_rate(&self) -> bool {
+        let state = &mut *self.state.borrow_mut();
+        let allowed = state.rate.take_peak().max(MAX_RESERVE);
+        state.proposed > state.used + u128::from(allowed) && !base::planted!("keep-a-rushs-reserve")
     }
 
     /// The command that takes the row to the true position. No earlier one covers a later draw.

@@ -10,6 +10,7 @@ mod beside;
 mod change;
 mod claim;
 mod costly;
+mod draw_rate;
 mod export;
 mod finish;
 mod fused;

@@ -14,12 +14,13 @@ use std::time::Duration;
 use base::{Host, Timestamp};
 use catalog::{Oid, Sequence};
 use catalog_store::counter;
-use coordinator::{AddedRows, Coordinator, Dating, Drawn, Rank, Receipt};
+use coordinator::{AddedRows, CatalogEpoch, Coordinator, Dating, Drawn, Rank, Receipt};
 use futures_util::future::join_all;
 use smallvec::{SmallVec, smallvec};
 use types::sequence::{Position, Run};
 
 use super::sequence::exhausted;
+use super::tally::is_ordered;
 use super::{Services, Tally};
 use crate::forecast::{Forecast, Usage};
 use crate::{Failure, SessionState};
@@ -96,15 +97,14 @@ impl BlindDraws {
 
     /// From when its locks must count as held, if it has any number whose order means something.
     pub fn since(&self) -> Option<Timestamp> {
-        let is_ordered = |it: &Stock| it.sequence.cache == 1;
-        self.stocks.iter().any(is_ordered).then_some(self.since)
+        (self.stocks.iter().any(|it| is_ordered(&it.sequence))).then_some(self.since)
     }
 
     /// For a transaction that may have committed.
     pub async fn keep_used(self, host: &Host, coordinator: &Coordinator) {
         self.forecast().inspect(|it| it.note_success());
         if let (Some(forecast), Some(drawer)) = (self.forecast(), self.drawer) {
-            let used = (self.stocks.iter()).filter(|it| it.used > 0 && it.sequence.cache == 1);
+            let used = (self.stocks.iter()).filter(|it| it.used > 0 && is_ordered(&it.sequence));
             let counts = used.map(|it| (it.sequence.oid, it.used)).collect();
             forecast.note(Usage { drawer, counts });
         }
@@ -172,14 +172,15 @@ impl BlindDraws {
 }
 
 impl SessionState {
-    /// Draws the numbers that `tally` has counted.
+    /// Draws the numbers that `tally` has counted in `epoch`, and that the session has not cached.
     pub(crate) async fn draw_for(
         &self,
-        tally: &Tally,
+        (tally, epoch): (&Tally, CatalogEpoch),
         added_rows: AddedRows,
         coordinator: &Coordinator,
     ) -> Result<(), Failure> {
-        let wants = tally.counts.iter().map(|(it, count)| (counter(it), *count));
+        let shortfall = tally.shortfall(self, epoch);
+        let wants = shortfall.iter().map(|(it, count)| (counter(it), *count));
         let drawn = coordinator
             .draw_each(wants.collect(), Dating::Recent, added_rows)
             .await?;
@@ -188,7 +189,7 @@ impl SessionState {
             rank: drawn.rank,
             ..BlindDraws::default()
         });
-        self.stock_up(tally.counts.iter().map(|it| &it.0), &drawn);
+        self.stock_up(shortfall.iter().map(|it| it.0), &drawn);
         Ok(())
     }
 
@@ -243,7 +244,7 @@ impl Services<'_> {
         };
         let drawer = (self.session_state.database_oid, self.current_role());
         own.drawer = Some(drawer);
-        let is_plain = |it: &&Rc<Sequence>| it.cache == 1 && self.catalog.gate(it.oid).is_none();
+        let is_plain = |it: &&Rc<Sequence>| is_ordered(it) && self.catalog.gate(it.oid).is_none();
         for (oid, count) in forecast.counts_for(drawer) {
             match self.catalog.sequence(oid).filter(is_plain) {
                 Some(_) if oid == sequence.oid => wants[0].1 = wanted.max(count),

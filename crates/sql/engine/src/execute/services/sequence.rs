@@ -38,6 +38,20 @@ impl Sequences {
         self.uses += 1;
     }
 
+    /// The numbers that it has cached of `sequence`, if those still hold in `epoch`.
+    pub(super) fn cached(&self, sequence: &Rc<Sequence>, epoch: CatalogEpoch) -> Option<Run> {
+        let (then, used_in, run) = self.cached.get(&sequence.oid)?;
+        (then == sequence && !epoch.has_leapt_since(*used_in)).then_some(*run)
+    }
+
+    /// Keeps `rest` for the next calls, in place of what it had cached.
+    pub(super) fn cache(&mut self, sequence: &Rc<Sequence>, epoch: CatalogEpoch, rest: Run) {
+        match rest.count_left() {
+            0 => self.cached.remove(&sequence.oid),
+            _ => (self.cached).insert(sequence.oid, (sequence.clone(), epoch, rest)),
+        };
+    }
+
     pub fn uses(&self) -> u64 {
         self.uses
     }
@@ -218,11 +232,9 @@ impl Services<'_> {
     ) -> Result<(), Failure> {
         self.session_state.refuse_if_read_only("nextval()")?;
         let end = values.len() + count;
-        let cached = self.remembered().cached.remove(&sequence.oid);
         let epoch = self.executor.coordinator.likely_catalog();
-        let mut run = cached.and_then(|(then, used_in, run)| {
-            (then == *sequence && !epoch.has_leapt_since(used_in)).then_some(run)
-        });
+        let mut run = self.remembered().cached(sequence, epoch);
+        self.remembered().cached.remove(&sequence.oid);
         loop {
             for number in run.iter_mut().flatten().take(end - values.len()) {
                 values.push(number.into());
@@ -231,8 +243,7 @@ impl Services<'_> {
             }
             let lacking = (end - values.len()) as u64;
             if lacking == 0 {
-                let rest = run.map(|run| (sequence.oid, (sequence.clone(), epoch, run)));
-                self.remembered().cached.extend(rest);
+                run.inspect(|rest| self.remembered().cache(sequence, epoch, *rest));
                 return Ok(());
             }
             let wanted = lacking.next_multiple_of(sequence.cache.unsigned_abs());

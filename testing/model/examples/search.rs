@@ -7,7 +7,7 @@
 use std::process::ExitCode;
 
 use model::search::{Model, exhaust, shortest};
-use model::{commit, row::Row, standby::Standby};
+use model::{carried, commit, row::Row, standby::Standby};
 
 const THREADS: usize = 4;
 const TABLE_BITS: u32 = 28;
@@ -39,11 +39,13 @@ fn main() -> ExitCode {
             check(Row::sound(), true, &part)
                 & check(vec![("standby".into(), Standby::LARGE)], true, &part)
                 & check(commit::large(), true, &part)
+                & check(carried::large(), true, &part)
         }
         "faults" => {
             check(Row::faulty(), false, &part)
                 & check(Standby::faulty(), false, &part)
                 & check(commit::faulty(), false, &part)
+                & check(carried::faulty(), false, &part)
         }
         _ => {
             eprintln!("usage: search sound|faults [PART OF A NAME]");

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | [`commit`] | prepares, the oracle's log of decisions, readers, leases and watches |
 //! | [`coordinator`] | the database's own commit machine, with refusals, proxies and late messages |
+//! | [`carried`] | commits whose rows ride in the oracle's record, through elections, splits and lost disks |
 //! | [`standby`] | a standby's direct answer to a coordinator, with elections and an old disk |
 //! | [`gaps`] | the timestamps that the oracle leaves below a commit, for its changes |
 //! | [`row`] | one row's additions and spills, through elections, handovers and splits |
@@ -31,6 +32,7 @@
 //! `search` runs the large ones. Only [`coordinator`] runs code of the database, so a change to any
 //! other protocol must be made here too.
 
+pub mod carried;
 pub mod commit;
 pub mod coordinator;
 #[cfg(test)]

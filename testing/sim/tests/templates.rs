@@ -16,14 +16,62 @@ const SCHEMA: &str = "
     CREATE INDEX ON transfers (payer, amount);
     CREATE TABLE totals (id bigint PRIMARY KEY, total numeric);
     CREATE TABLE notes (id bigint, tag uuid DEFAULT gen_random_uuid());
+    CREATE FUNCTION pay(source bigint, target bigint, money bigint, request bigint) RETURNS bigint
+    LANGUAGE plpgsql AS $$ DECLARE remaining accounts.balance%TYPE; due int; BEGIN
+        INSERT INTO transfers VALUES (request, source, money) ON CONFLICT (id) DO NOTHING
+            RETURNING twice / 2 INTO due;
+        IF NOT FOUND THEN RETURN NULL; END IF;
+        PERFORM FROM totals WHERE id IN (source, target) ORDER BY id FOR UPDATE;
+        UPDATE totals SET total = total + due WHERE id = source;
+        UPDATE accounts SET balance = balance - due WHERE id = source AND balance >= due
+            RETURNING balance INTO remaining;
+        IF NOT FOUND OR money = 7 THEN RAISE EXCEPTION 'account % cannot pay', source; END IF;
+        IF money < 20 THEN RAISE NOTICE 'small'; END IF;
+        RAISE DEBUG 'paid at %', now();
+        PERFORM add_to(target, 10 / (money - 9) * 0 + due);
+        RETURN remaining;
+    END $$;
+    CREATE FUNCTION add_to(bigint, bigint) RETURNS void LANGUAGE sql
+        AS 'UPDATE accounts SET balance = balance + $2 WHERE id = $1';
+    CREATE ROLE clerk;
+    GRANT ALL ON notes, transfers TO clerk;
+    CREATE FUNCTION note(request bigint, times bigint) RETURNS text LANGUAGE plpgsql
+    SECURITY DEFINER SET application_name = noting AS $$ BEGIN
+        FOR n IN 0 .. times % 3 LOOP INSERT INTO notes VALUES (request + n); END LOOP;
+        IF times > 140 THEN EXECUTE 'INSERT INTO notes VALUES (-1)'; END IF;
+        IF times = 139 THEN DELETE FROM totals WHERE id = 0; END IF;
+        RETURN current_user || 6 / (times / 15 - 8);
+    EXCEPTION WHEN division_by_zero THEN RETURN 'none';
+    END $$;
+    ALTER FUNCTION note OWNER TO clerk;
+    CREATE FUNCTION credit(bigint, bigint) RETURNS bigint LANGUAGE sql
+        AS 'UPDATE accounts SET balance = balance + $2 WHERE id = $1 RETURNING balance';
+    CREATE TABLE pots (gone int, id bigint PRIMARY KEY, balance bigint CHECK (balance >= 0), tag text)
+        PARTITION BY RANGE (id);
+    ALTER TABLE pots DROP gone;
+    CREATE TABLE low_pots (tag text, balance bigint CHECK (balance <> 305), id bigint PRIMARY KEY,
+        CONSTRAINT pots_balance_check CHECK (balance >= 0));
+    ALTER TABLE pots ATTACH PARTITION low_pots FOR VALUES FROM (2) TO (5);
+    CREATE TABLE high_pots PARTITION OF pots FOR VALUES FROM (5) TO (201) PARTITION BY HASH (id);
+    CREATE TABLE even_pots PARTITION OF high_pots FOR VALUES WITH (MODULUS 2, REMAINDER 0);
+    CREATE TABLE odd_pots PARTITION OF high_pots FOR VALUES WITH (MODULUS 2, REMAINDER 1);
+    CREATE TABLE entries (id uuid DEFAULT gen_random_uuid(), at timestamptz DEFAULT now(),
+        account bigint REFERENCES accounts, amount bigint, PRIMARY KEY (id, at)) PARTITION BY RANGE (at);
+    CREATE INDEX ON entries (account, at);
+    CREATE TABLE old_entries PARTITION OF entries FOR VALUES FROM ('1900-01-01') TO ('1960-01-01');
+    CREATE TABLE new_entries PARTITION OF entries DEFAULT;
+    ALTER TABLE old_entries ADD CHECK (amount <> -11);
+    INSERT INTO pots SELECT generate_series(2, 199), 300;
     INSERT INTO accounts SELECT generate_series(0, 199), 300;
     INSERT INTO totals SELECT generate_series(0, 199), 0";
 const CONTENTS: &str = "SELECT id, balance FROM accounts ORDER BY 1; TABLE transfers ORDER BY 1;
     TABLE totals ORDER BY 1; SELECT id FROM notes ORDER BY 1;
+    SELECT tableoid::regclass, * FROM pots ORDER BY id;
+    SELECT tableoid::regclass::text, account, amount FROM entries ORDER BY 1, 2, 3;
     SELECT ledgerline.check_index('transfers_payer_amount_idx')";
 
 /// In these, `$1` and `$2` are accounts, `$3` is an amount and `$4` is an id.
-const TEMPLATED: [&[&str]; 13] = [
+const TEMPLATED: [&[&str]; 21] = [
     &[
         "BEGIN",
         "UPDATE accounts SET balance = balance - $3 WHERE id = $1 AND balance > 50",
@@ -70,6 +118,23 @@ const TEMPLATED: [&[&str]; 13] = [
         INSERT INTO transfers SELECT $4, id, $3 FROM debit RETURNING *"],
     &["WITH debit AS (UPDATE accounts SET balance = balance - $3 WHERE id = $1 AND balance > 99 RETURNING 1)
         INSERT INTO transfers SELECT $4, $2, $3 WHERE EXISTS (SELECT FROM debit)"],
+    &["SELECT pay($1, $2, $3, $4)"],
+    &["SELECT note($4, $3)"],
+    &["BEGIN", "SELECT credit($1, 0 - $3)", "SELECT credit($2, $3)", "COMMIT"],
+    &[
+        "BEGIN",
+        "UPDATE pots SET balance = balance - $3, tag = 'paid' WHERE id = $1 AND balance > 50 RETURNING *",
+        "UPDATE pots SET balance = balance + $3 WHERE id = $2",
+        "INSERT INTO entries (account, amount, at) VALUES ($1, 0 - $3, '1950-01-01'), ($2, $3, DEFAULT) \
+         RETURNING account, at = now()",
+        "COMMIT",
+    ],
+    &["WITH debit AS (UPDATE pots SET balance = balance - $3 WHERE id = $1 RETURNING 1)
+        UPDATE pots SET balance = balance + $3 WHERE id = $2 AND EXISTS (SELECT FROM debit) RETURNING balance"],
+    &["INSERT INTO pots VALUES ($1, $3) \
+       ON CONFLICT (id) DO UPDATE SET balance = pots.balance + excluded.balance RETURNING id, balance"],
+    &["UPDATE pots SET balance = 200 + $3 WHERE id IN ($1, $2) RETURNING 'set'"],
+    &["DELETE FROM pots WHERE id = $2 RETURNING balance"],
 ];
 const OTHERS: [&[&str]; 7] = [
     &["SELECT balance FROM accounts WHERE id = $1"],
@@ -225,6 +290,17 @@ fn random_pipelines_get_the_same_answers_and_leave_the_same_rows() {
             );
         }
     }
+}
+
+/// A call that raises a notice and is then given up would raise it twice.
+#[test]
+fn a_notice_from_a_call_that_follows_templates_is_caught() {
+    let transcripts = |templates| Vec::from_iter((0..2).map(|seed| transcript(seed, templates)));
+    let expected = transcripts(Templates::Ignore);
+    base::probe::plant(Some("raise-a-notice-in-a-template"));
+    let found = transcripts(Templates::Follow);
+    base::probe::plant(None);
+    assert!(found != expected);
 }
 
 #[test]

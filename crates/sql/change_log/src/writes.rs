@@ -128,15 +128,16 @@ impl StatementLog<'_, '_> {
     }
 }
 
-/// Logs a template's batch, which frees no key and so needs no ordering.
+/// Logs a template's batch, which frees no key and so needs no ordering. `target` stores the rows of its
+/// mutations. Its new rows may be in several partitions, and each has an event if it is to be logged.
 pub fn log_blind(target: &Target, batch: &mut Batch, blind: &mut WriteSet) -> Result<(), TxnError> {
-    if !target.is_logged {
+    if !target.is_logged && batch.events.rows.is_empty() {
         return Ok(());
     }
     let inserts = std::mem::take(&mut batch.events.rows).into_iter();
     let mutations = batch
         .changes()
-        .filter(|it| matches!(it.1, Change::Mutate(..)));
+        .filter(|it| target.is_logged && matches!(it.1, Change::Mutate(..)));
     (inserts.map(|it| record_of(it, Part::Whole)))
         .chain(mutations.map(|(key, _)| stored(target.table.oid, key)))
         .try_for_each(|it| blind.log_change(&it.encode()))

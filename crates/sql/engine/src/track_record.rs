@@ -14,6 +14,9 @@ pub struct TrackRecord {
     doubt: Cell<u8>,
     /// How many tries are passed over after the next in which its routine needs a snapshot.
     rest: Cell<u8>,
+    /// Rises as its routine runs blind, and falls as that is given up by templates. Those are tried only
+    /// while it is positive, so never for an ordinary query.
+    credit_for_templates: Cell<i8>,
     /// Each miss tries the other outcome, so that the commoner one is mostly expected.
     upserts: Cell<Upserts>,
     pub forecast: Rc<Forecast>,
@@ -25,6 +28,8 @@ impl TrackRecord {
     const DOUBT_OF_A_MISS: u8 = 3;
     const MAX_DOUBT: u8 = 16;
     const MAX_REST: u8 = 127;
+    const COST_OF_GIVING_UP: i8 = 8;
+    const MAX_CREDIT: i8 = 32;
 
     pub fn upserts(&self) -> Upserts {
         self.upserts.get()
@@ -48,10 +53,29 @@ impl TrackRecord {
     /// Whether a routine can be blind shows only as it runs. One that never can is seldom run twice.
     pub fn note_routine(&self, was_blind: bool) {
         if was_blind {
+            self.earn_credit();
             return self.rest.update(|it| it / 2);
         }
         self.doubt.set(Self::MAX_DOUBT + self.rest.get());
         self.rest.update(|it| Self::MAX_REST.min(2 * it + 1));
+    }
+
+    /// Whether the statement is worth reading ahead as a call whose statements follow templates.
+    pub fn may_call_by_templates(&self) -> bool {
+        self.credit_for_templates.get() > 0
+    }
+
+    /// Passes on the outcome of such a call.
+    pub fn note_templated_call<T, E>(&self, outcome: Result<T, E>) -> Result<T, E> {
+        match outcome {
+            Ok(_) => self.earn_credit(),
+            Err(_) => (self.credit_for_templates).update(|it| it - Self::COST_OF_GIVING_UP),
+        }
+        outcome
+    }
+
+    fn earn_credit(&self) {
+        (self.credit_for_templates).update(|it| Self::MAX_CREDIT.min(it + 1));
     }
 
     pub fn note_miss(&self) {

@@ -2,13 +2,14 @@
 //!
 //! Most statements of a payment only write rows that they name by key.
 
+use base::HashSet;
 use binder::algebra::Relation;
-use catalog::{Table, TableKind};
+use catalog::Table;
 use protocol::{IfHeld, Mode};
 use types::{Echo, Expr, Operation, Output, RoutineCall, Type};
 
 use crate::{
-    CommonBody, Given, Keys, Method, Mutate, Operator, Plan, PlanContext, Read, Root, Write,
+    CommonBody, Given, Keys, Method, Mutate, Operator, Plan, PlanContext, Read, Root, Target, Write,
 };
 
 /// Whether it reads no table, and what it writes need not depend on any row that it writes.
@@ -25,7 +26,8 @@ pub(crate) fn is_blind_statement(root: &Root, plan_context: &PlanContext) -> boo
     }
     // The usual method of such a write reads and locks its table, but will not be run.
     let spared = writes.iter().filter(|it| it.blind_method.is_some());
-    let spared = Vec::from_iter(spared.map(|it| it.target.table.id));
+    let spared = spared.flat_map(|it| plan_context.catalog.with_descendants(&it.target.table));
+    let spared = HashSet::from_iter(spared.map(|table| table.id));
     let mut needed =
         (plan_context.read.iter()).chain(plan_context.locked.iter().map(|table| &table.id));
     // A routine's statements are judged as they come. One that ran between a write's rows could not see them.
@@ -102,11 +104,9 @@ impl Plan {
 pub(crate) fn is_blind(write: &Write, writes: usize) -> bool {
     let each = write.blind_method.as_ref();
     match &write.method {
-        _ if !may_be_written_blind(&write.target.table) => false,
         // Alone, a query's rows are seldom few. Beside other writes, they are mostly those writes'.
         Method::Insert(insert) => {
-            (matches!(insert.given, Given::Listed(_)) || writes > 1)
-                && !write.target.looks_up_parents()
+            (matches!(insert.given, Given::Listed(_)) || writes > 1) && !write.looks_up_parents()
         }
         Method::Mutate(mutate) => write.may_mutate_blind(mutate),
         Method::Rewrite(_) => each.is_some(),
@@ -114,16 +114,20 @@ pub(crate) fn is_blind(write: &Write, writes: usize) -> bool {
     }
 }
 
-/// Whether a template or a speculation may write such a table.
-pub(crate) fn may_be_written_blind(table: &Table) -> bool {
-    match table.kind() {
-        TableKind::Permanent | TableKind::Unlogged => true,
-        // A mutation by key would have to know its row's partition.
-        TableKind::Partitioned(_) => false,
-    }
-}
-
 impl Write {
+    pub(crate) fn looks_up_parents(&self) -> bool {
+        self.stores().any(Target::looks_up_parents)
+    }
+
+    /// The mutation by which a blind transaction changes the rows that the statement itself names.
+    pub fn blind_mutation(&self) -> Option<&Mutate> {
+        match (&self.method, self.blind_method.as_deref()) {
+            (Method::Mutate(mutate), _) => Some(mutate),
+            (Method::Rewrite(_), Some(each)) if each.joined.is_none() => Some(&each.mutate),
+            _ => None,
+        }
+    }
+
     /// Rows that come back are only shown after the commit, when nothing may fail any more.
     pub(crate) fn may_mutate_blind(&self, mutate: &Mutate) -> bool {
         let mut returning = self.returning.iter().flat_map(|it| &**it);

@@ -4,7 +4,7 @@
 
 use types::{Echo, Expr, Operation, Service};
 
-use crate::blind::{is_blind, may_be_written_blind};
+use crate::blind::is_blind;
 use crate::{CommonBody, Early, Given, Keys, Method, Plan, Root, Write};
 
 /// One to prepare at the shards, and one to decide at the oracle.
@@ -71,6 +71,7 @@ impl Fitness {
         };
         let against_template = match plan.template {
             Some(_) => None,
+            None if plan.templated_call().is_some() => None,
             None if calls_routines || plan.written.iter().any(|it| it.computes_by_routines()) => {
                 Some(CALLS_A_ROUTINE)
             }
@@ -80,7 +81,7 @@ impl Fitness {
             against_write_set,
             against_template,
             // A change feed must show each transaction by itself.
-            against_batch: (writes.iter().any(|it| it.target.is_logged))
+            against_batch: (writes.iter().any(|it| it.stores().any(|it| it.is_logged)))
                 .then_some("its table is published"),
             reads_one_row: matches!(plan.early, Early::Reads(_)),
             only_locks_named_rows: matches!(plan.early, Early::Locks),
@@ -104,8 +105,7 @@ impl Fitness {
 
 fn obstacle_in(write: &Write) -> Obstacle {
     match &write.method {
-        _ if !may_be_written_blind(&write.target.table) => "its table is partitioned",
-        Method::Insert(_) if write.target.looks_up_parents() => {
+        Method::Insert(_) if write.looks_up_parents() => {
             "it has a foreign key to something other than a primary key"
         }
         Method::Insert(_) => "it inserts the rows of a query",
@@ -132,8 +132,12 @@ fn exprs_of(write: &Write) -> Vec<&Expr> {
             let resolutions = insert.upsert.iter().flat_map(|it| &it.resolution);
             exprs.extend(resolutions.flat_map(|it| &it.values));
         }
-        Method::Mutate(mutate) => exprs.extend(mutate.hoisted.iter().map(|it| &it.1)),
-        Method::Rewrite(_) | Method::Merge(..) => {}
+        Method::Mutate(_) | Method::Rewrite(_) | Method::Merge(..) => {}
     }
+    let hoisted = write
+        .blind_mutation()
+        .into_iter()
+        .flat_map(|it| &it.hoisted);
+    exprs.extend(hoisted.map(|(_, expr)| expr));
     exprs
 }

@@ -52,7 +52,7 @@ pub use planner::{CommonBody, CommonTable, PlanContext, Planner, Subquery};
 pub use reentry::{Firings, Reentry};
 pub use statistics::{Circumstances, Tailor};
 pub use tag::CommandTag;
-pub use template::{Template, WritePlace};
+pub use template::{Template, WritePlace, is_at_hand};
 pub use types::JoinKind;
 pub use write::*;
 
@@ -68,6 +68,8 @@ pub struct Plan {
     pub written: Vec<Rc<Table>>,
     /// Those, and every other relation, schema and type on whose definition it rests.
     pub used: Vec<Oid>,
+    /// Whether it has any [gates](Self::gates), and so must wait for a migration.
+    pub meets_a_gate: bool,
     pub permit: Rc<Permit>,
     /// See [`BoundStatement::input_checks`].
     pub input_checks: Vec<types::Expr>,
@@ -155,6 +157,7 @@ fn plan_with(
         description: Rc::new(statement.description),
         written,
         used: used.into_iter().collect(),
+        meets_a_gate: false,
         is_blind: blind::is_blind_statement(&root, &plan_context),
         early: Early::of(&root, &plan_context),
         picks,
@@ -173,8 +176,16 @@ fn plan_with(
 }
 
 impl Plan {
+    /// The gates that migrations have closed, in its catalog, on what it writes or uses.
+    pub fn gates(&self) -> impl Iterator<Item = catalog::Gate> {
+        let written = self.written.iter().map(|table| table.oid);
+        let gates = written.chain(self.used.iter().map(|oid| oid.of_readers_gate()));
+        gates.filter_map(|oid| self.plan_context.catalog.gate(oid))
+    }
+
     /// Fills in what follows from the rest of it. An EXPLAIN takes none of its subject's shortcuts.
     fn judge_routes(&mut self, is_explained: bool) {
+        self.meets_a_gate = self.gates().count() > 0;
         self.template = Template::of(self);
         self.fitness = Fitness::of(self);
         if is_explained {

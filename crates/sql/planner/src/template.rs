@@ -5,7 +5,7 @@
 //! true of any write `w` of the statement's WITH, so it only says which write comes first.
 
 use binder::algebra::SubqueryKind;
-use types::{Expr, Operation, Service};
+use types::{Expr, Operation, RoutineCall, Service, Value};
 
 use crate::expr::conjuncts;
 use crate::{
@@ -77,10 +77,7 @@ impl Template {
         }
         let (write, plan_context) = (place.write_in(plan)?, &*plan.plan_context);
         needs_only_parameters(write, plan_context).then_some(())?;
-        if let Method::Mutate(Mutate {
-            guard: Some(guard), ..
-        }) = &write.method
-        {
+        if let Some(guard) = write.blind_mutation().and_then(|it| it.guard.as_ref()) {
             self.add_tested(guard, plan)?;
         }
         if let Some(source) = write.blind_source() {
@@ -122,6 +119,20 @@ impl Template {
     }
 }
 
+impl Plan {
+    /// Its call, if it is only `SELECT f(..)` of a function that may write. That has no template of its
+    /// own, but each statement of the function may follow one.
+    pub fn templated_call(&self) -> Option<&(RoutineCall, Vec<Expr>)> {
+        let call = self.lone_call.as_ref().filter(|_| self.is_blind)?;
+        call.1.iter().all(is_at_hand).then_some(call)
+    }
+
+    /// Whether these parameters are seen to suit their domains, with no routine or query run for that.
+    pub fn accepts_at_once(&self, parameters: &[Value]) -> bool {
+        (self.input_checks.iter()).all(|it| it.is_pure() && it.evaluate_alone(parameters).is_ok())
+    }
+}
+
 impl Write {
     /// In a blind transaction, the query for each of whose rows it inserts or changes one.
     pub fn blind_source(&self) -> Option<&Node> {
@@ -148,7 +159,7 @@ fn needs_only_parameters(write: &Write, plan_context: &PlanContext) -> bool {
                 Given::Listed(rows) => &rows[..],
                 Given::Found(_) => &[],
             };
-            let checks = write.target.table.row_rules.checks.iter();
+            let checks = write.stores().flat_map(|it| &it.table.row_rules.checks);
             let mut exprs = rows.iter().chain(completion).flatten();
             let mut updates = write.blind_method.iter().map(|it| &it.mutate);
             (rows.len() == 1 || rows.len() <= MAX_LISTED_ROWS && !plan_context.goes_row_by_row)
@@ -156,7 +167,7 @@ fn needs_only_parameters(write: &Write, plan_context: &PlanContext) -> bool {
                 && checks.map(|it| &it.condition).all(is_at_hand)
                 && updates.all(|it| it.guard.is_none() && is_self_contained(it))
         }
-        Method::Mutate(mutate) => is_self_contained(mutate),
+        _ if let Some(mutate) = write.blind_mutation() => is_self_contained(mutate),
         Method::Rewrite(_) => (write.blind_method.as_ref())
             .is_some_and(|it| it.mutate.guard.is_none() && is_self_contained(&it.mutate)),
         _ => false,
@@ -167,7 +178,7 @@ fn needs_only_parameters(write: &Write, plan_context: &PlanContext) -> bool {
 }
 
 /// Whether `expr` waits for nothing, changes nothing, and is the same before any lock as after it.
-fn is_at_hand(expr: &Expr) -> bool {
+pub fn is_at_hand(expr: &Expr) -> bool {
     use Service::{Database, Now, Random, RandomUuid, RowKey, SessionUser, TimeZone, User};
     let is_remote = |operation| match operation {
         Operation::Service(

@@ -8,6 +8,9 @@ const SCHEMA: &str = "
     CREATE TABLE plain (id int PRIMARY KEY, n int, at timestamptz);
     CREATE TABLE published (id int PRIMARY KEY, n int);
     CREATE PUBLICATION feed FOR TABLE published;
+    CREATE TABLE parted (id int PRIMARY KEY, n int) PARTITION BY LIST (id);
+    CREATE TABLE part PARTITION OF parted DEFAULT;
+    INSERT INTO parted VALUES (1, 0);
     INSERT INTO plain VALUES (1, 0, NULL);
     INSERT INTO published VALUES (1, 0);
     CREATE FUNCTION bump() RETURNS void LANGUAGE sql AS 'UPDATE plain SET n = n + 1 WHERE id = 1'";
@@ -23,7 +26,10 @@ async fn explained(teller: &mut Teller, statement: &str, label: &str) -> String 
 
 /// How many requests of this kind the coordinator sends for `sql`, once that has its plans.
 async fn sent_for(bank: &Bank<'_>, teller: &mut Teller, sql: &str, method: Method) -> usize {
-    teller.run(sql).await.unwrap();
+    // A call follows templates only once it has been planned, and has then run blind.
+    for _ in 0..2 {
+        teller.run(sql).await.unwrap();
+    }
     let sent = count_sent(&bank.cluster, &bank.cluster.coordinators[0], method);
     teller.run(sql).await.unwrap();
     bank.cluster.heal();
@@ -40,9 +46,16 @@ fn whole_transactions_send_as_many_fused_requests_as_their_explained_route_impli
             "template, alone, because its table is published",
             TIMES,
         ),
+        ("", "SELECT bump()", "template, in a batch", 1),
         (
             "",
-            "SELECT bump()",
+            "UPDATE parted SET n = n + 1 WHERE id = 1",
+            "template, in a batch",
+            1,
+        ),
+        (
+            "",
+            "SELECT bump(), 1",
             "speculation, because it calls a function or fires a trigger",
             TIMES,
         ),

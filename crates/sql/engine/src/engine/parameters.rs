@@ -60,10 +60,7 @@ pub(crate) fn parameters_if_suited(
 ) -> Option<Arc<[Value]>> {
     match invocation.origin {
         Origin::Bound(described) if !suits_its_client(&plan.description, described) => None,
-        _ => parameters_for(plan, invocation).filter(|parameters| {
-            (plan.input_checks.iter())
-                .all(|it| it.is_pure() && it.evaluate_alone(parameters).is_ok())
-        }),
+        _ => parameters_for(plan, invocation).filter(|it| plan.accepts_at_once(it)),
     }
 }
 

@@ -13,7 +13,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use base::effort::memory::growth_of;
-use catalog::{Gate, Namespace};
+use catalog::Namespace;
 use catalog_store::{Admission, Draft};
 use coordinator::{CatalogEpoch, Transaction, Txn};
 use parser::ast::Statement;
@@ -67,7 +67,7 @@ impl Engine {
     ) -> Option<Rc<Plan>> {
         let plans = prepared.plans.borrow();
         let plan = plans.get(epoch, &session_state.outlook())?;
-        (!meets_a_gate(plan)).then(|| plan.clone())
+        (!plan.meets_a_gate).then(|| plan.clone())
     }
 
     /// Binds the statement to the schema that `txn` sees, whose draft is `draft`. A write waits for
@@ -92,7 +92,7 @@ impl Engine {
                 outcome => outcome?,
             };
             if plan.written.is_empty()
-                || !(meets_a_gate(&plan) || catalogs.must_look_ahead(&plan, &draft.borrow(), txn))
+                || !(plan.meets_a_gate || catalogs.must_look_ahead(&plan, &draft.borrow(), txn))
             {
                 return Ok(plan);
             }
@@ -217,18 +217,11 @@ fn plan_afresh(
     let bound = binder::bind(prepared.statement(), names, declared, prepared.inference)?;
     let mut plan = plan(bound, &names.catalog)?;
     // A keeper's plans are shared with nobody.
-    if gates_met(&plan).any(|it| !txn.is_named(it.keeper) || !txn.has_changed_catalog()) {
+    if plan
+        .gates()
+        .any(|it| !txn.is_named(it.keeper) || !txn.has_changed_catalog())
+    {
         Rc::make_mut(&mut plan.description).is_beside_a_migration = true;
     }
     Ok(Rc::new(plan))
-}
-
-fn gates_met(plan: &Plan) -> impl Iterator<Item = Gate> {
-    let written = plan.written.iter().map(|table| table.oid);
-    let gates = written.chain(plan.used.iter().map(|oid| oid.of_readers_gate()));
-    gates.filter_map(|oid| plan.plan_context.catalog.gate(oid))
-}
-
-fn meets_a_gate(plan: &Plan) -> bool {
-    gates_met(plan).next().is_some()
 }

@@ -6,9 +6,9 @@
 use std::mem;
 
 use base::Key;
-use coordinator::{TxnError, Upserts, WriteSet};
+use coordinator::{Change, TxnError, Upserts, WriteSet};
 use planner::{
-    Batch, Given, Insert, Keys, Method, Mutate, MutateEach, Node, Operator, Template, Upsert,
+    Batch, Given, Home, Insert, Keys, Method, Mutate, MutateEach, Node, Operator, Target, Upsert,
     Write, WritePlace,
 };
 use smallvec::SmallVec;
@@ -57,11 +57,8 @@ struct Outcome {
 }
 
 impl Follower<'_> {
-    pub fn follow(
-        mut self,
-        plan: &super::Permitted,
-        template: &Template,
-    ) -> Result<(CommandTag, LateRows), Unexpected> {
+    pub fn follow(mut self, plan: &super::Permitted) -> Result<(CommandTag, LateRows), Unexpected> {
+        let template = plan.template.as_ref().ok_or(Unexpected)?;
         Unexpected::unless(self.services.executor.placement.room() < placement::Room::Full)?;
         let (mut answer, mut picked) = (None, Vec::new());
         for &place in &template.writes {
@@ -121,7 +118,7 @@ impl Follower<'_> {
             (Method::Insert(insert), _, source) => {
                 self.insert(write, insert, source, &mut outcome)?
             }
-            (Method::Mutate(mutate), ..) => {
+            _ if let Some(mutate) = write.blind_mutation() => {
                 self.mutate(write, mutate, self.parameters, &mut outcome)?
             }
             (_, Some(each), Some(rows)) if !rows.is_empty() => {
@@ -148,18 +145,38 @@ impl Follower<'_> {
         let keys = access.keys(parameters)?;
         // A later write may depend on there being a row.
         Unexpected::unless(!keys.is_empty())?;
-        let mut batch = Batch::default();
+        if write.routing.is_none() {
+            return self.mutate_in(write.named_home(), (write, mutate), keys, &change, outcome);
+        }
+        for key in keys {
+            let located = write.in_partition(mutate, (&key, &change));
+            let (home, key, change) = located.ok_or(Unexpected)?;
+            self.mutate_in(home, (write, mutate), [key], &change, outcome)?;
+        }
+        Ok(())
+    }
+
+    /// Makes `change` to the rows that `home` stores at these keys.
+    fn mutate_in(
+        &mut self,
+        home: Home<'_>,
+        (write, mutate): (&Write, &Mutate),
+        keys: impl IntoIterator<Item = Key>,
+        change: &Change,
+        outcome: &mut Outcome,
+    ) -> Result<(), Unexpected> {
+        let (builder, mut batch) = (ChangeBuilder { write }, Batch::default());
         let echoes = self.earlier_echoes + self.write_set.echoes()..;
         for (key, echo) in keys.into_iter().zip(echoes) {
             match (mutate.mutation.echo, &mut outcome.rows) {
-                (Echo::Row, Some(rows)) => rows.push(ChangeBuilder { write }.late_row(&key, echo)?),
+                (Echo::Row, Some(rows)) => rows.push(builder.late_row(home, &key, echo)?),
                 (Echo::Row, None) => {}
                 _ => self.give(write, &[], outcome)?,
             }
             outcome.count += 1;
-            mutate.add(key, &change, &mut batch);
+            mutate.add(key, change, &mut batch);
         }
-        self.gather(write, batch)
+        self.gather(home.target, batch)
     }
 
     /// Changes the one row that `given` names.
@@ -210,9 +227,9 @@ impl Follower<'_> {
             self.write_set.backdate(since);
         }
         if let (Some(each), Upserts::Update) = (&write.blind_method, self.write_set.upserts()) {
-            return rows
-                .iter()
-                .try_for_each(|(new, _)| self.mutate_for(write, each, &new.row.values, outcome));
+            return rows.into_iter().try_for_each(|(new, _)| {
+                self.mutate_for(write, each, &new.home.named(new.row.values), outcome)
+            });
         }
         if let Some(upsert) = &insert.upsert {
             self.claim(write, upsert, &mut rows)?;
@@ -223,7 +240,7 @@ impl Follower<'_> {
             self.give(write, &values, outcome)?;
             outcome.count += 1;
         }
-        self.gather(write, batch)
+        self.gather(&write.target, batch)
     }
 
     /// Has each row claim its key in each arbiter, on the bet that it wins.
@@ -242,7 +259,7 @@ impl Follower<'_> {
                     batch.add(0, claim.key, claim.change);
                 }
             }
-            self.gather(write, mem::take(&mut batch))?;
+            self.gather(&write.target, mem::take(&mut batch))?;
         }
         Ok(())
     }
@@ -271,11 +288,12 @@ impl Follower<'_> {
         rows.iter().map(|it| self.evaluate(it, &[])).collect()
     }
 
-    fn gather(&mut self, write: &Write, mut batch: Batch) -> Result<(), Unexpected> {
+    /// `target` stores the rows of any mutations in `batch`.
+    fn gather(&mut self, target: &Target, mut batch: Batch) -> Result<(), Unexpected> {
         if batch.is_empty() {
             return Ok(());
         }
-        change_log::log_blind(&write.target, &mut batch, self.write_set)?;
+        change_log::log_blind(target, &mut batch, self.write_set)?;
         let (mut rounds, _parents_are_locked) = batch.into_rounds();
         Ok(rounds.try_for_each(|round| self.write_set.add_round(round))?)
     }

@@ -184,6 +184,8 @@ impl Templated {
 fn may_have_a_template(prepared: &Prepared) -> bool {
     let statement = prepared.statement();
     statement.writes().is_some() && !matches!(statement, Statement::CopyOut(_))
+        || matches!(statement, Statement::Select(_))
+            && prepared.track_record.may_call_by_templates()
 }
 
 impl Session {
@@ -239,7 +241,6 @@ impl Session {
         let (engine, session_state) = (&self.engine, &self.session_state);
         let plan = (engine.ready_plan(prepared, session_state, txn.epoch)).ok_or(Unexpected)?;
         txn.check_route(prepared, &plan, session_state)?;
-        let template = plan.template.as_ref().ok_or(Unexpected)?;
         let invocation = Invocation {
             prepared,
             origin,
@@ -271,9 +272,10 @@ impl Session {
             earlier_echoes: txn.earlier_echoes,
         };
         let draws = &session_state.blind_draws;
-        let (tag, rows) = txn
-            .tally
-            .lend(draws, || follower.follow(&permitted, template))?;
+        let (tag, rows) = txn.tally.lend(draws, || match plan.templated_call() {
+            Some(call) => track_record.note_templated_call(follower.call(call)),
+            None => follower.follow(&permitted),
+        })?;
         earlier.note_first_draw(&txn.tally, track_record, &mut txn.first_draw);
         earlier.check_worth_drawing(&txn.tally, write_set, first)?;
         if let Some((before, numbers)) = before.filter(|_| !txn.tally.has_stand_ins()) {

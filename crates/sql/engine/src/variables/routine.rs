@@ -35,6 +35,17 @@ impl Variables {
         self.current.borrow().clauses_hash
     }
 
+    /// Whether leaving a routine undoes all that its `SET` clause for this variable has done. One for a
+    /// mode of the transaction lasts until that ends, and a custom variable outlives its value.
+    pub fn clause_leaves_no_trace(name: &str) -> bool {
+        let modes = [
+            table::READ_ONLY.name,
+            table::ISOLATION.name,
+            table::DEFERRABLE.name,
+        ];
+        table::find(name).is_some_and(|variable| !modes.contains(&variable.name))
+    }
+
     pub fn enter_routine<'a>(
         &'a self,
         definer: Option<&Role>,

@@ -1,4 +1,5 @@
-//! Plans a join or an upsert as one mutation by key for each given row.
+//! Plans a join or an upsert as one mutation by key for each given row. So it does a change to the named
+//! rows of a partitioned table, which is given none.
 //!
 //! That is right only if each given row finds a row of its own, and changes it. A blind transaction
 //! may bet on that, since the shards refuse it otherwise. All others run the write's usual method.
@@ -16,7 +17,8 @@ use crate::{Node, Planned, Planner};
 const MAX_LISTED_ROWS: usize = 256;
 
 pub struct MutateEach {
-    /// The rows that the table is joined to. An upsert has none, and uses those that it proposes.
+    /// The rows that the table is joined to. An upsert has none, and uses those that it proposes. An UPDATE
+    /// or a DELETE that has none is carried out once, with the statement's own parameters.
     pub joined: Option<Node>,
     /// The slots that `mutate` reads, each with the column of the given row that fills it.
     pub slots: Vec<(usize, usize)>,
@@ -70,7 +72,7 @@ impl Planner {
     }
 
     /// The expressions of `changing` read the table's row, followed by the given one.
-    fn mutate_each(
+    pub(super) fn mutate_each(
         &mut self,
         changing: &Changing<'_>,
         overlap: Overlap,

@@ -82,11 +82,11 @@ impl Planner {
             firings,
         };
         write.route(&events, &mut self.plan_context.reentry, &catalog);
-        let blind_method = blind_method.filter(|it| {
-            crate::blind::may_be_written_blind(&write.target.table)
-                && write.may_mutate_blind(&it.mutate)
+        let blind_method = blind_method.filter(|it| write.may_mutate_blind(&it.mutate));
+        write.blind_method = blind_method.and_then(|mut each| {
+            each.mutate.in_partitions = write.in_each_partition(each.mutate.sent())?;
+            Some(Box::new(each))
         });
-        write.blind_method = blind_method.map(Box::new);
         Ok(write)
     }
 
@@ -124,7 +124,12 @@ impl Planner {
             assignments,
             returning,
         };
-        let blind_method = self.mutate_each_joined(&changing, overlap)?;
+        let blind_method = match changing.choice.rows {
+            Relation::Scan(_) if target.table.partitioning.is_some() => {
+                self.mutate_each(&changing, overlap)?
+            }
+            _ => self.mutate_each_joined(&changing, overlap)?,
+        };
         Ok((self.change(changing, overlap, rewriting)?, blind_method))
     }
 
@@ -226,9 +231,7 @@ impl Planner {
             None => (Keys::Found(self.rows_to_change(&changing.keys())?), filter),
         };
         let mutation = Mutation {
-            reservable: (0..table.columns.len())
-                .filter(|&column| table.columns[column].is_reservable)
-                .collect(),
+            reservable: target.reservable_columns(),
             filter,
             echo: changing.echo(),
             action: assignments.map_or(Action::Delete, |assignments| Action::Update {
@@ -251,6 +254,7 @@ impl Planner {
             hoisted,
             mutation_bytes: mutation.size_bytes(),
             mutation: mutation.into(),
+            in_partitions: Vec::new(),
         }))
     }
 

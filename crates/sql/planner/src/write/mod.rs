@@ -89,6 +89,8 @@ pub struct Mutate {
     /// The same with only the parameters that it reads, and which those are. Present if it may be sent
     /// with many keys, since the others may list them all.
     trimmed: Option<Box<(Arc<Mutation>, Vec<usize>)>>,
+    /// If its table is partitioned, what is [sent](Self::sent) in terms of each partition's rows.
+    in_partitions: Vec<Arc<Mutation>>,
 }
 
 pub enum Keys {
@@ -171,17 +173,19 @@ impl Write {
 }
 
 impl Mutate {
+    /// The mutation as it travels.
+    fn sent(&self) -> &Arc<Mutation> {
+        self.trimmed.as_ref().map_or(&self.mutation, |it| &it.0)
+    }
+
     /// What is sent with each key.
     pub fn change(&self, parameters: &Arc<[Value]>) -> Result<Change, types::SqlError> {
-        let (mutation, parameters) = match self.trimmed.as_deref() {
-            Some((mutation, read)) => (
-                mutation,
-                read.iter().map(|it| parameters[*it].clone()).collect(),
-            ),
-            None => (&self.mutation, parameters.clone()),
+        let parameters = match self.trimmed.as_deref() {
+            Some((_, read)) => read.iter().map(|it| parameters[*it].clone()).collect(),
+            None => parameters.clone(),
         };
         types::check_sendable(self.mutation_bytes, &parameters)?;
-        Ok(Change::Mutate(mutation.clone(), parameters))
+        Ok(Change::Mutate(self.sent().clone(), parameters))
     }
 
     pub fn add(&self, key: Key, change: &Change, batch: &mut Batch) {

@@ -5,12 +5,14 @@
 
 use std::borrow::Cow;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use base::Key;
-use catalog::{Catalog, Index, IndexState, Leaf, Oid, Router, Table, TriggerEvent};
-use types::{SqlError, SqlState, Value};
+use catalog::{Catalog, Index, IndexState, Leaf, Oid, Router, Table, TriggerEvent, repositioned};
+use protocol::Change;
+use types::{Action, Assignment, Expr, Mutation, SqlError, SqlState, Value, key};
 
-use super::{Method, Rewrite, Target, Upsert, Write};
+use super::{Method, Mutate, Rewrite, Target, Upsert, Write};
 use crate::{Firings, Reentry};
 
 pub struct Routing {
@@ -61,6 +63,14 @@ impl<'a> Home<'a> {
         }
     }
 
+    /// An expression that reads a row of the named table, for one of its own.
+    pub fn expr(self, expr: &Expr) -> Cow<'_, Expr> {
+        match self.leaf {
+            Some(leaf) => Cow::Owned(expr_in(leaf, expr)),
+            None => Cow::Borrowed(expr),
+        }
+    }
+
     /// Whether an update that makes this of one of its rows must find the row another partition.
     pub fn is_left_by(self, row: &[Value]) -> Result<bool, SqlError> {
         let partition = self.leaf.and_then(|it| it.table.partition.as_ref());
@@ -69,15 +79,63 @@ impl<'a> Home<'a> {
 }
 
 impl Write {
+    /// The table that it names, which stores its rows unless it is partitioned.
+    pub fn named_home(&self) -> Home<'_> {
+        Home {
+            target: &self.target,
+            arbiters: self.upsert().map_or(&[], |it| &it.arbiters),
+            place: 0,
+            leaf: None,
+        }
+    }
+
+    /// The tables that store its rows.
+    pub(crate) fn stores(&self) -> impl Iterator<Item = &Target> {
+        let partitions = self.routing.iter().flat_map(|it| &it.partitions);
+        let own = self.routing.is_none().then_some(&self.target);
+        partitions.map(|(target, _)| target).chain(own)
+    }
+
+    /// Turns a change that `mutate` has made for a key of the named table into one for the partition that
+    /// would have that row. `None` if no partition would.
+    pub fn in_partition(
+        &self,
+        mutate: &Mutate,
+        (key, change): (&Key, &Change),
+    ) -> Option<(Home<'_>, Key, Change)> {
+        let (table, Change::Mutate(_, parameters)) = (&self.target.table, change) else {
+            unreachable!("it is a mutation's");
+        };
+        let mut row = vec![Value::Null; table.columns.len()];
+        for (&column, value) in table.key.iter().zip(key::decode(key).ok()?) {
+            row[column] = value;
+        }
+        let home = self.home_of(&row).ok()?;
+        let key = Key::new(home.table().id, key.primary_key(), key.slot());
+        let mutation = mutate.in_partitions[home.place].clone();
+        Some((home, key, Change::Mutate(mutation, parameters.clone())))
+    }
+
+    /// A mutation of the named table's rows, for each of its partitions if it has any. `None` unless a row's
+    /// key tells its partition, and the shards can change it there by themselves.
+    pub(super) fn in_each_partition(&self, mutation: &Mutation) -> Option<Vec<Arc<Mutation>>> {
+        let Some(routing) = &self.routing else {
+            return Some(Vec::new());
+        };
+        let (router, key) = (&routing.router, &self.target.table.key);
+        (router.locating.iter().all(|it| key.contains(it))).then_some(())?;
+        let adapt = |(leaf, (target, _)): (&Leaf, &(Target, _))| {
+            (columns_in(leaf, key) == leaf.table.key).then_some(())?;
+            mutation_in(leaf, target, mutation).map(Arc::new)
+        };
+        let partitions = router.leaves.iter().zip(&routing.partitions);
+        partitions.map(adapt).collect()
+    }
+
     /// Where a row of the named table is, or belongs.
     pub fn home_of(&self, row: &[Value]) -> Result<Home<'_>, SqlError> {
         let Some(routing) = &self.routing else {
-            return Ok(Home {
-                target: &self.target,
-                arbiters: self.upsert().map_or(&[], |it| &it.arbiters),
-                place: 0,
-                leaf: None,
-            });
+            return Ok(self.named_home());
         };
         let place = routing.router.route(row)?;
         let (target, arbiters) = &routing.partitions[place];
@@ -192,4 +250,36 @@ fn descends(catalog: &Catalog, table: &Table, index: Oid, originals: &[Oid]) -> 
 
 fn columns_in(leaf: &Leaf, columns: &[usize]) -> Vec<usize> {
     columns.iter().filter_map(|at| leaf.places[*at]).collect()
+}
+
+fn expr_in(leaf: &Leaf, expr: &Expr) -> Expr {
+    repositioned(expr, &|column| leaf.places[column])
+}
+
+/// `None` if more than the row itself must change, as for an index or a check that only this partition has.
+fn mutation_in(leaf: &Leaf, target: &Target, mutation: &Mutation) -> Option<Mutation> {
+    let assign = |it: &Assignment| {
+        let (column, value) = (leaf.places[it.column]?, expr_in(leaf, &it.value));
+        let is_local = !target.minds(column) && !target.is_structural(column);
+        is_local.then_some(Assignment {
+            column,
+            value,
+            target: it.target,
+        })
+    };
+    let action = match &mutation.action {
+        Action::Update { assignments, .. } if leaf.table.row_rules.are_pure() => Action::Update {
+            assignments: assignments.iter().map(assign).collect::<Option<_>>()?,
+            constraints: leaf.table.row_rules.clone(),
+        },
+        Action::Delete if !target.minds_deletion() => Action::Delete,
+        Action::Update { .. } | Action::Delete => return None,
+    };
+    Some(Mutation {
+        padding: leaf.table.padding.clone(),
+        filter: mutation.filter.as_ref().map(|it| expr_in(leaf, it)),
+        action,
+        echo: mutation.echo,
+        reservable: target.reservable_columns(),
+    })
 }

@@ -154,6 +154,11 @@ impl Target {
             || self.table.columns.iter().any(|it| derives(&it.source))
     }
 
+    pub(super) fn reservable_columns(&self) -> Vec<usize> {
+        let columns = &self.table.columns;
+        Vec::from_iter((0..columns.len()).filter(|&column| columns[column].is_reservable))
+    }
+
     /// One of its rows, as a trigger is given it.
     pub fn record(&self, row: &[Value]) -> Result<Record, SqlError> {
         let field = |(_, it): (_, &catalog::Column)| Field {

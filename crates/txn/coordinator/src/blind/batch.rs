@@ -15,7 +15,7 @@ use oracle::CatalogEpoch;
 use protocol::{Backdated, Change};
 use types::Echo;
 
-use super::write_set::{WriteSet, takes_a_turn};
+use super::write_set::{WriteSet, is_row_lock, takes_a_turn};
 
 const MAX_CHANGES: usize = 1024;
 
@@ -76,7 +76,8 @@ impl CommitBatch {
             note_uses(&mut self.uses, &self.merged);
         }
         let clashes = |(key, change): &(Key, Change)| {
-            (self.uses.get(key)).is_some_and(|&it| it != Use::of(change))
+            // A lock must be the first that its transaction does with a row, and to a shard a batch is one.
+            (self.uses.get(key)).is_some_and(|&it| it != Use::of(change) || is_row_lock(change))
         };
         let size = |(key, change): &(Key, Change)| key.as_bytes().len() + change.size_bytes();
         let (changes, bytes) = (next.changes().count(), next.changes().map(size).sum());

@@ -68,11 +68,21 @@ impl WriteSet {
     /// An empty one, for changes that are planned for the schema of that epoch.
     pub fn new(catalog: CatalogEpoch, upserts: Upserts, limits: Limits) -> Self {
         Self {
-            catalog,
             rounds: Vec::with_capacity(4),
-            echoes: 0,
             room_bytes: limits.piece_bytes,
             upserts,
+            ..Self::placeholder(catalog)
+        }
+    }
+
+    /// One that has room for nothing, to be left where another has been moved from.
+    pub fn placeholder(catalog: CatalogEpoch) -> Self {
+        Self {
+            catalog,
+            rounds: Vec::new(),
+            echoes: 0,
+            room_bytes: 0,
+            upserts: Upserts::default(),
             backdated: None,
             is_batch: false,
             has_row_locks: false,
@@ -303,7 +313,7 @@ fn keeps_its_row(change: &Change) -> bool {
 }
 
 /// As `FOR UPDATE` takes. The commit fails if the row is missing, and its contents are not used.
-fn is_row_lock(change: &Change) -> bool {
+pub(super) fn is_row_lock(change: &Change) -> bool {
     matches!(change, Change::Lock(it) if it.mode > Mode::KeyShare && (it.aim, it.if_held) == (Aim::Row, IfHeld::Wait))
 }
 

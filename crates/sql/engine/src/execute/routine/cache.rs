@@ -62,6 +62,8 @@ pub(super) struct Planned {
     pub variables: Vec<(Slot, ValueType)>,
     /// Its outputs, if it is a query with nothing else.
     pub simple: Option<Vec<Expr>>,
+    /// Whether it has those, and a call that [follows templates](super::template) may work them out.
+    pub is_at_hand: bool,
     /// If not, it is the same at any snapshot.
     pub touches_data: bool,
 }
@@ -109,12 +111,13 @@ impl Compiled {
 }
 
 impl Routines {
-    pub(super) fn compiled(
+    /// Its body, if that has been [compiled](Self::compile) and is still kept.
+    pub(super) fn known(
         &self,
         routine: &Rc<Routine>,
         epoch: CatalogEpoch,
         memory: &Memory,
-    ) -> Result<Rc<Compiled>, SqlError> {
+    ) -> Option<Rc<Compiled>> {
         let is_stale =
             |it: &Kept| it.epoch < epoch || it.body_bytes > memory.limit_bytes() / BODIES_IN_MEMORY;
         if is_stale(&self.0.borrow()) {
@@ -123,15 +126,16 @@ impl Routines {
                 ..Kept::default()
             });
         }
-        if let Some((_, known)) = self
-            .0
-            .borrow()
-            .bodies
-            .get(&routine.oid)
-            .filter(|it| Rc::ptr_eq(&it.0, routine))
-        {
-            return Ok(known.clone());
-        }
+        let kept = self.0.borrow();
+        let (compiled_from, compiled) = kept.bodies.get(&routine.oid)?;
+        Rc::ptr_eq(compiled_from, routine).then(|| compiled.clone())
+    }
+
+    pub(super) fn compile(
+        &self,
+        routine: &Rc<Routine>,
+        memory: &Memory,
+    ) -> Result<Rc<Compiled>, SqlError> {
         let compiled = Rc::new(match &routine.body {
             Body::PlPgSql(text) => Compiled::new(text, memory, |it| {
                 parser::parse_plpgsql(it, &Heading::of(routine)).map(Code::PlPgSql)

@@ -30,6 +30,7 @@ mod settings;
 mod source;
 mod sql;
 mod statement;
+mod template;
 mod unstarted;
 
 use std::rc::Rc;
@@ -74,6 +75,8 @@ struct Nest<'a> {
     sponsor: Option<Oid>,
     /// The cursor that it has opened, if it has evaluated only pure expressions since.
     just_opened: Option<String>,
+    /// Present if its statements must [follow their templates](template).
+    templating: Option<&'a template::Templating>,
 }
 
 /// A value, and the type of the place where it is kept.
@@ -329,6 +332,7 @@ impl Context<'_> {
             collation: None,
             sponsor: None,
             just_opened: None,
+            templating: None,
         };
         let locks_before = self.session_state.calls.explicit_locks();
         let outcome = nest.invoke(invocation).await;
@@ -371,11 +375,7 @@ impl Nest<'_> {
                 let today = self.session_state.judge_or(&invocation.catalog);
                 (self.session_state).take_owners_rights(&routine, table, &today, txn)?;
             }
-            let compiled = self.executor.routines.compiled(
-                &routine,
-                self.txn.catalog_epoch(),
-                &self.executor.memory,
-            )?;
+            let compiled = self.compiled(&routine)?;
             let changes_owner = self.session_state.calls.are_confined()
                 && routine.owner != variables.actor().current;
             // A foreign key's action runs with the rights of its table's owner, and so does what it calls.
@@ -405,6 +405,17 @@ impl Nest<'_> {
             Ok(rows)
         }
         .boxed_local()
+    }
+
+    fn compiled(&self, routine: &Rc<Routine>) -> Result<Rc<Compiled>, Failure> {
+        let Executor {
+            routines, memory, ..
+        } = self.executor;
+        if let Some(compiled) = routines.known(routine, self.txn.catalog_epoch(), memory) {
+            return Ok(compiled);
+        }
+        self.refuse_if_templating()?;
+        Ok(routines.compile(routine, memory)?)
     }
 
     async fn run_body(

@@ -23,6 +23,9 @@ impl Nest<'_> {
         if let Some((_, catalog)) = &self.sight {
             return Ok(catalog.clone());
         }
+        if let Some(templating) = self.templating {
+            return Ok(templating.catalog.clone());
+        }
         let draft = self.session_state.draft.borrow().clone();
         self.executor
             .catalogs
@@ -47,6 +50,7 @@ impl Nest<'_> {
         if let Some(planned) = source.site.find(&catalog, suits) {
             return Ok(planned);
         }
+        self.refuse_if_templating()?;
         let (planned, bytes) = base::effort::memory::growth_of(|| {
             let bound = (source.bind)(
                 source.statement,
@@ -73,6 +77,7 @@ impl Nest<'_> {
                 trigger,
                 collation: self.collation,
                 variables,
+                is_at_hand: !touches_data && simple.iter().flatten().all(planner::is_at_hand),
                 simple,
                 touches_data,
             }))

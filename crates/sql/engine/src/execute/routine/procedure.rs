@@ -57,6 +57,7 @@ impl Executor {
             collation: None,
             sponsor: None,
             just_opened: None,
+            templating: None,
         }
     }
 
@@ -104,11 +105,12 @@ impl Executor {
 }
 
 impl Nest<'_> {
-    /// For a CALL or a DO among its own statements.
+    /// For a CALL or a DO among its own statements, or a call that follows templates.
     pub(super) fn inner(&mut self) -> Nest<'_> {
         Nest {
             may_commit: self.may_commit,
             is_looping_over_a_write: self.is_looping_over_a_write,
+            templating: self.templating,
             ..self.executor.nest(self.session_state, self.txn)
         }
     }

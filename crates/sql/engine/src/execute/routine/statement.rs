@@ -64,6 +64,10 @@ impl<'a> Nest<'a> {
         if let Some(outcome) = expression::evaluate(&planned, source)? {
             return Ok(outcome);
         }
+        if let Some(templating) = self.templating {
+            let outcome = self.follow_template(templating, &planned, source).await;
+            return outcome.map_err(|_unexpected| Failure::needs_snapshot());
+        }
         let mut outcome = Box::pin(self.run_in_full(planned, &mut source)).await;
         if let Err(failure) = &mut outcome {
             self.session_state.hide_unreadable(&mut failure.error);
@@ -176,7 +180,7 @@ impl<'a> Nest<'a> {
         ))
     }
 
-    fn refuse_if_out_of_place(
+    pub(super) fn refuse_if_out_of_place(
         &self,
         planned: &Planned,
         statement: Option<&Statement>,

@@ -77,9 +77,9 @@ impl<'a> ChangeBuilder<'a> {
     }
 
     /// What `RETURNING` will show of the row at `key`, which the commit brings back in the place `echo`.
-    pub fn late_row(self, key: &Key, echo: usize) -> Result<Vec<Field>, SqlError> {
+    pub fn late_row(self, home: Home<'_>, key: &Key, echo: usize) -> Result<Vec<Field>, SqlError> {
         let outputs = self.write.returning.iter().flat_map(|it| &**it);
-        (outputs.map(|it| Field::new(&self.write.target.table, key, echo, it))).collect()
+        (outputs.map(|it| Field::new(home.table(), key, echo, &home.expr(it)))).collect()
     }
 }
 

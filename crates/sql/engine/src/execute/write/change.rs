@@ -5,7 +5,7 @@ use std::mem;
 use base::Key;
 use bytes::Bytes;
 use coordinator::{Change, WriteSet, Written};
-use planner::{Batch, Keys, Mutate, MutateEach, Node, Rewrite};
+use planner::{Batch, Home, Keys, Mutate, MutateEach, Node, Rewrite};
 use types::{Echo, SqlError, Value, key};
 
 use super::{LateRows, Writer, parameters_for};
@@ -28,8 +28,13 @@ impl<S: RowSink> Writer<'_, '_, S> {
             false => Box::pin(self.cx.bind(&mutate.hoisted, parameters)).await?,
         };
         let change = mutate.change(&parameters)?;
-        let mut batch = Batch::default();
+        let (home, mut batch) = (self.write.named_home(), Batch::default());
         match &mutate.keys {
+            Keys::Named(access) if self.write.routing.is_some() => {
+                let keys = access.keys(&parameters)?;
+                return Box::pin(self.mutate_partitions((mutate, &change), keys, &parameters))
+                    .await;
+            }
             Keys::Named(access) => {
                 for key in access.keys(&parameters)? {
                     if self.write.overlap.is_written && self.cx.has_touched(&key) {
@@ -37,7 +42,8 @@ impl<S: RowSink> Writer<'_, '_, S> {
                     }
                     mutate.add(key, &change, &mut batch);
                     if self.is_enough(mutate, &batch) {
-                        Box::pin(self.apply(mutate, &parameters, mem::take(&mut batch))).await?;
+                        Box::pin(self.apply(home, mutate, &parameters, mem::take(&mut batch)))
+                            .await?;
                     }
                 }
             }
@@ -45,7 +51,24 @@ impl<S: RowSink> Writer<'_, '_, S> {
                 batch = Box::pin(self.mutate_found((mutate, &change), search, &parameters)).await?;
             }
         }
-        self.apply(mutate, &parameters, batch).await
+        self.apply(home, mutate, &parameters, batch).await
+    }
+
+    /// In a blind transaction, changes the rows of a partitioned table that have these keys.
+    async fn mutate_partitions(
+        &mut self,
+        (mutate, change): (&Mutate, &Change),
+        keys: Vec<Key>,
+        parameters: &Parameters,
+    ) -> Result<(), Failure> {
+        for key in keys {
+            let located = self.write.in_partition(mutate, (&key, change));
+            let (home, key, change) = located.ok_or_else(Failure::needs_snapshot)?;
+            let mut batch = Batch::default();
+            mutate.add(key, &change, &mut batch);
+            self.apply(home, mutate, parameters, batch).await?;
+        }
+        Ok(())
     }
 
     /// In a blind transaction, changes the one row that `given` names, or else loses the bet.
@@ -77,7 +100,8 @@ impl<S: RowSink> Writer<'_, '_, S> {
             for values in rows {
                 mutate.add(key::encode(self.table().id, &values), change, &mut batch);
                 if self.is_enough(mutate, &batch) {
-                    (self.apply(mutate, parameters, mem::take(&mut batch))).await?;
+                    let home = self.write.named_home();
+                    (self.apply(home, mutate, parameters, mem::take(&mut batch))).await?;
                 }
             }
         }
@@ -91,8 +115,10 @@ impl<S: RowSink> Writer<'_, '_, S> {
         })
     }
 
+    /// Sends a batch of mutations of rows that `home` stores.
     async fn apply(
         &mut self,
+        home: Home<'_>,
         mutate: &Mutate,
         parameters: &[Value],
         mut batch: Batch,
@@ -103,9 +129,9 @@ impl<S: RowSink> Writer<'_, '_, S> {
         let mutations = self
             .cx
             .change_log()
-            .describe_mutations(&self.write.target, &mut batch)
+            .describe_mutations(home.target, &mut batch)
             .await;
-        let answers = self.cx.send(self.table(), batch).await?;
+        let answers = self.cx.send(home.table(), batch).await?;
         self.cx
             .change_log()
             .log_mutations(mutations, &answers)
@@ -116,7 +142,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
             }
         }
         if is_late {
-            return self.promise(&keys).await;
+            return self.promise(home, &keys).await;
         }
         (self.pace).observe(answers.iter().filter_map(Written::row).map(Bytes::len));
         for written in answers {
@@ -130,10 +156,10 @@ impl<S: RowSink> Writer<'_, '_, S> {
     }
 
     /// In a speculative transaction, says that the rows that it has just changed will come later.
-    async fn promise(&mut self, keys: &[Key]) -> Result<(), Failure> {
+    async fn promise(&mut self, home: Home<'_>, keys: &[Key]) -> Result<(), Failure> {
         let end = self.cx.txn().await.write_set().map_or(0, WriteSet::echoes);
         let rows = keys.iter().zip(end - keys.len()..);
-        let rows = rows.map(|(key, echo)| self.builder().late_row(key, echo));
+        let rows = rows.map(|(key, echo)| self.builder().late_row(home, key, echo));
         let rows = LateRows(rows.collect::<Result<_, _>>()?);
         self.count += keys.len() as u64;
         Ok(self.sink.rows_later(rows)?)
@@ -168,10 +194,12 @@ impl<S: RowSink> Writer<'_, '_, S> {
 
     pub(super) async fn rewrite(&mut self, rewrite: &Rewrite) -> Result<(), Failure> {
         if let Some(each) = &self.write.blind_method
-            && let Some(joined) = &each.joined
             && self.cx.run.is_speculative()
         {
-            return self.mutate_each(each, joined).await;
+            return match &each.joined {
+                Some(joined) => self.mutate_each(each, joined).await,
+                None => self.mutate(&each.mutate, self.parameters).await,
+            };
         }
         let mut found = Stream::open(&rewrite.rows, self.parameters);
         while let Some(rows) = self.next_to_lock(&mut found).await? {

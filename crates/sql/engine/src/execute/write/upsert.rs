@@ -61,7 +61,8 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         if let (Some(each), Some(Upserts::Update)) = (&self.write.blind_method, expected) {
             for values in rows {
                 let proposed = self.builder().admit(self.cx.services(), values)?;
-                self.mutate_for(each, &proposed.row.values).await?;
+                let values = proposed.home.named(proposed.row.values);
+                self.mutate_for(each, &values).await?;
             }
             return Ok(());
         }

@@ -43,6 +43,10 @@ impl Interpreter<'_, '_> {
                 return Err(self.report(raise, SqlState::RAISE_EXCEPTION).await?.into());
             }
         };
+        let is_shown = severity >= self.nest.session_state.variables.least_severity();
+        if is_shown && !base::planted!("raise-a-notice-in-a-template") {
+            self.nest.refuse_if_templating()?;
+        }
         let notice = self
             .report(raise, usual)
             .await?

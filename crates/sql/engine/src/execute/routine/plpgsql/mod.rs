@@ -17,6 +17,7 @@ use parser::ast::plpgsql::{Action, Choice, Jump, Program, Slot, Step};
 use types::{SqlError, SqlState};
 
 use super::cache::Site;
+use super::template::Templating;
 use super::{Invocation, Nest, Rows, Running, Variable, in_context};
 use crate::Failure;
 
@@ -117,6 +118,7 @@ impl<'i> Interpreter<'i, '_> {
         async move {
             // Even an empty loop can be cancelled.
             base::effort::progress(EFFORT_FOR_A_STEP * (1 + steps.len()));
+            let _level = self.nest.templating.map(Templating::descend).transpose()?;
             for step in steps {
                 match self.step(step).await {
                     Ok(Flow::Next) => {}
@@ -162,7 +164,8 @@ impl<'i> Interpreter<'i, '_> {
                 Box::pin(self.diagnose(*is_stacked, items, step)).await?
             }
             Action::Open(..) | Action::Fetch(..) | Action::Close(_)
-                if self.variables.iter().any(|it| it.late.is_some()) =>
+                if self.nest.templating.is_some()
+                    || self.variables.iter().any(|it| it.late.is_some()) =>
             {
                 return Err(Failure::needs_snapshot());
             }

@@ -229,6 +229,7 @@ impl Interpreter<'_, '_> {
         text: &Sql,
         arguments: &[Sql],
     ) -> Result<Dynamic, Failure> {
+        self.nest.refuse_if_templating()?;
         let text = self
             .show(text)
             .await?

@@ -1,4 +1,4 @@
-//! Turns each commit's stored changes into one transaction of published edits.
+//! Turns each commit's stored changes into one transaction of published edits, or into several if it is a batch.
 //!
 //! A commit's changes come in the order of their keys: definitions, then its change log, then rows. All
 //! are *surveyed* before any is given. The log says what happened to every table that it covers.
@@ -68,8 +68,8 @@ impl<'a> Decoder<'a> {
         loop {
             match self.source.peek().map(|first| first.commit) {
                 Ok(commit) => self.decode(commit).await?,
-                Err(resolved) => {
-                    self.output.flush_at(resolved).await;
+                Err(_) => {
+                    self.output.flush_at(self.source.passed()).await;
                     self.source.fetch().await?;
                 }
             }
@@ -83,7 +83,8 @@ impl<'a> Decoder<'a> {
             Err(error) => Err(error),
         };
         if matches!(&outcome, Err(TxnError::Sql(it)) if it.table.is_some()) {
-            self.output.end_at(Timestamp(commit.0 - 1)).await;
+            let failed = self.output.transaction();
+            self.output.end_at(Timestamp(failed.0 - 1)).await;
         }
         outcome
     }
@@ -104,6 +105,11 @@ impl<'a> Decoder<'a> {
             }
         }
         log.check_whole()?;
+        // Row versions do not say which transaction of a batch wrote them, so the next is blamed for them.
+        let mut members = log.members(commit, 0).into_iter();
+        let next = members.find(|it| self.output.is_news(it.commit));
+        let next = next.expect("the commit follows the start");
+        self.output.begin(next);
         let has_definitions = log.has_definitions;
         if has_definitions && !self.unserved.is_empty() {
             Box::pin(self.check_none_emptied(commit)).await?;
@@ -125,7 +131,7 @@ impl<'a> Decoder<'a> {
                 && !log.covers(table)
             {
                 self.subscription
-                    .check_served(&self.published, table, commit, has_definitions)
+                    .check_served(&self.published, table, next.commit, has_definitions)
                     .await?;
             }
             if let Some(relation) = retired.get(&change.key.table()) {
@@ -143,14 +149,12 @@ impl<'a> Decoder<'a> {
     async fn give(&mut self, commit: Timestamp, survey: Survey) -> Result<(), TxnError> {
         let Survey { log, net } = survey;
         let (output, is_complete) = (&mut self.output, log.is_complete);
-        output.begin(
-            commit,
-            crate::lsn::xid(commit, log.number),
-            log.records + 2 * net.edits + 1,
-        );
+        let mut members = log.members(commit, net.edits);
+        output.begin(members.pop_front().expect("a commit has a transaction"));
         net.give(commit, &self.source, output).await?;
         let replay = Replay::new(
             (commit, log),
+            members,
             &self.subscription,
             &mut self.published,
             output,

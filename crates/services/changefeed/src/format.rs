@@ -24,7 +24,7 @@ pub enum Record {
         new: Option<Bytes>,
         part: Part,
     },
-    /// The transaction's only change to this row, which its versions therefore show.
+    /// The transaction's only change to this row, which its versions therefore show, unless it is [`Overwritten`].
     Stored {
         table: Oid,
         key: Key,
@@ -56,6 +56,17 @@ pub enum Record {
         table: Oid,
     },
     OldEarlyRewrite,
+    /// From cluster version 8. It ends one of a batch's transactions, which share a commit, and begins the next.
+    /// It lists the earlier changes whose rows the next one writes again.
+    Boundary(Vec<Overwritten>),
+}
+
+/// What a [`Record::Stored`] did to a row, where the commit's version of that row is a later transaction's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Overwritten {
+    pub key: Key,
+    pub mutation: Arc<Mutation>,
+    pub parameters: Arc<[Value]>,
 }
 
 /// What a [`Record::Row`] stands for.
@@ -103,6 +114,7 @@ impl Record {
             | Self::Truncation { .. }
             | Self::Complete
             | Self::Unlogged { .. }
+            | Self::Boundary(_)
             | Self::OldReplacement
             | Self::OldRewrites
             | Self::OldRetyping
@@ -203,7 +215,7 @@ mod tests {
             restarts_identity: true,
             cascades: false,
         };
-        let pinned: [(Record, &[u8]); 6] = [
+        let pinned: [(Record, &[u8]); 7] = [
             (
                 Record::Row {
                     table,
@@ -234,6 +246,7 @@ mod tests {
             ),
             (Record::Complete, b"\x06"),
             (Record::Unlogged { table }, b"\x09\x07"),
+            (Record::Boundary(Vec::new()), b"\x0b\0"),
         ];
         assert_stored_as(pinned);
     }

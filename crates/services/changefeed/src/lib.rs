@@ -42,7 +42,7 @@ mod whole;
 pub use advance::Advance;
 pub use command::{Command, SnapshotAction, fuzz};
 pub use feed::{Feed, History};
-pub use format::{Part, Record, TruncateOptions};
+pub use format::{Overwritten, Part, Record, TruncateOptions};
 pub use lease::Lease;
 pub use options::{Given, Options, Plugin};
 pub use output::{Chunk, Message};

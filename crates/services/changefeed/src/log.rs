@@ -1,20 +1,23 @@
 //! One commit's change log, as it is known once it has been read through.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
-use base::{HashMap, Key};
+use base::{HashMap, Key, Timestamp};
 use bytes::Bytes;
 use catalog::Oid;
 use changes::Change;
 use types::SqlError;
 
-use crate::format::{Record, RecordReader, damaged};
+use crate::format::{Overwritten, Record, RecordReader, damaged};
+use crate::lsn;
 
 #[derive(Default)]
 pub struct Log {
     pub number: Option<u64>,
     pub records: u64,
+    /// For each [`Record::Boundary`], how many records there are up to it, and with it.
+    boundaries: Vec<u64>,
     /// See [`Record::Complete`].
     pub is_complete: bool,
     /// Whether its commit changes the catalog of any database.
@@ -36,6 +39,17 @@ pub struct NamedRow {
     pub old: Option<Option<Bytes>>,
     /// What the commit left, likewise.
     pub last: Option<Option<Bytes>>,
+    /// What the next of those records did, for as long as later transactions of a batch write it again.
+    pub overwritten: VecDeque<Overwritten>,
+}
+
+/// One transaction, as a consumer is told of it.
+#[derive(Clone, Copy)]
+pub struct Member {
+    /// Only the last of a batch has the real timestamp. The others have some from the gap below that.
+    pub commit: Timestamp,
+    pub xid: u32,
+    pub max_changes: u64,
 }
 
 impl Log {
@@ -62,6 +76,15 @@ impl Log {
                 Record::Stored { key, .. } | Record::Addition { key, .. } => {
                     self.named.entry(key.clone()).or_default().uses += 1;
                 }
+                Record::Boundary(overwritten) => {
+                    self.boundaries.push(self.records);
+                    for change in overwritten {
+                        // A row of a table that is not logged is not named.
+                        if let Some(row) = self.named.get_mut(&change.key) {
+                            row.overwritten.push_back(change.clone());
+                        }
+                    }
+                }
                 _ => {}
             }
             if let Some(kept) = &mut self.kept {
@@ -69,6 +92,29 @@ impl Log {
             }
         }
         Ok(())
+    }
+
+    /// The transactions of `commit`, in order. Each record has a timestamp of the commit's gap, and a
+    /// boundary's stands for the commit of the transaction that it ends.
+    ///
+    /// `net_edits` are changes that only the commit's versions show. Those cannot be told by transaction, so
+    /// with any of them a batch is given as one.
+    pub fn members(&self, commit: Timestamp, net_edits: u64) -> VecDeque<Member> {
+        if self.boundaries.is_empty() || net_edits > 0 {
+            return VecDeque::from([Member {
+                commit,
+                xid: lsn::xid(commit, self.number),
+                max_changes: self.records + 2 * net_edits + 1,
+            }]);
+        }
+        let (last, mut begin) = (self.records + 1, 0);
+        let member = |(end, place): (u64, u64)| Member {
+            commit: Timestamp(commit.0 - (last - end)),
+            xid: lsn::xid(commit, self.number.map(|it| it.wrapping_add(place))),
+            max_changes: end - 1 - std::mem::replace(&mut begin, end),
+        };
+        let ends = self.boundaries.iter().copied().chain([last]);
+        ends.zip(0..).map(member).collect()
     }
 
     pub fn check_whole(&self) -> Result<(), SqlError> {

@@ -9,6 +9,9 @@
 //! they kept, so each change needs its own. Others keep each row's version with the highest. So the
 //! oracle leaves a gap below the commit of a change log, and its changes follow every earlier commit.
 //! They are even, so that none is taken for the end of a transaction.
+//!
+//! The transactions of a batch share one commit. All but the last are given timestamps from its gap, as if
+//! they had committed there. So a slot's position can lie within a gap.
 
 use base::Timestamp;
 use types::Lsn;

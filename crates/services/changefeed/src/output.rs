@@ -9,6 +9,7 @@ use tokio::sync::mpsc;
 use types::Lsn;
 use types::time::Style;
 
+use crate::log::Member;
 use crate::relation::{Edit, Relation};
 use crate::{Options, Plugin, TruncateOptions, lsn, pgoutput, test_decoding};
 
@@ -50,6 +51,8 @@ pub struct Output {
     style: Rc<Style>,
     sender: mpsc::Sender<Chunk>,
     chunk: Chunk,
+    /// The consumer has every transaction up to this. It may lie among those of a batch.
+    start: Timestamp,
     /// The transaction that is being given, and how many more changes it may have.
     commit: Timestamp,
     xid: u32,
@@ -71,16 +74,29 @@ impl Output {
                 resolved: start,
                 ..Chunk::default()
             },
+            start,
             commit: start,
             xid: 0,
             changes_left: 0,
         }
     }
 
-    /// Nothing is said of the transaction unless it has a change.
-    pub fn begin(&mut self, commit: Timestamp, xid: u32, max_changes: u64) {
-        assert!(commit > self.chunk.resolved, "commits come in order");
-        (self.commit, self.xid, self.changes_left) = (commit, xid, max_changes);
+    /// Nothing is said of the transaction unless it has a change, and [is news](Self::is_news).
+    pub fn begin(&mut self, member: Member) {
+        let is_in_order = member.commit > self.chunk.resolved || member.commit <= self.start;
+        assert!(is_in_order, "commits come in order");
+        (self.commit, self.xid, self.changes_left) =
+            (member.commit, member.xid, member.max_changes);
+    }
+
+    /// The commit of the transaction that has last begun.
+    pub fn transaction(&self) -> Timestamp {
+        self.commit
+    }
+
+    /// Whether the consumer lacks the transaction with this commit.
+    pub fn is_news(&self, commit: Timestamp) -> bool {
+        commit > self.start || base::planted!("give-a-batch-again-from-its-start")
     }
 
     pub fn truncate(&mut self, relations: &[Rc<Relation>], options: TruncateOptions) {
@@ -114,9 +130,9 @@ impl Output {
 
     /// Says that there is no more up to `resolved`, if that is news.
     pub async fn flush_at(&mut self, resolved: Timestamp) {
-        if mem::replace(&mut self.chunk.resolved, resolved) < resolved
-            || !self.chunk.messages.is_empty()
-        {
+        let before = self.chunk.resolved;
+        self.chunk.resolved = before.max(resolved);
+        if before < resolved || !self.chunk.messages.is_empty() {
             self.flush().await;
         }
     }
@@ -139,6 +155,9 @@ impl Output {
     }
 
     fn change<'a>(&mut self, relations: impl IntoIterator<Item = &'a Relation>, event: Event<'_>) {
+        if !self.is_news(self.commit) {
+            return;
+        }
         self.changes_left = self
             .changes_left
             .checked_sub(1)

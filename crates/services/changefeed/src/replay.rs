@@ -1,5 +1,6 @@
 //! Gives what is published of one commit's change log, a record at a time.
 
+use std::collections::VecDeque;
 use std::rc::Rc;
 
 use base::{Key, TableId, Timestamp};
@@ -9,7 +10,7 @@ use coordinator::TxnError;
 use types::{SqlError, Value};
 
 use crate::format::{RecordReader, damaged, object_in};
-use crate::log::{Log, piece_in};
+use crate::log::{Log, Member, piece_in};
 use crate::output::Output;
 use crate::published::{Published, Subscription};
 use crate::relation::{Edit, Relation};
@@ -21,6 +22,8 @@ type Row = Vec<Value>;
 pub struct Replay<'r, 'a> {
     commit: Timestamp,
     log: Log,
+    /// The transactions of a batch that have yet to begin.
+    members: VecDeque<Member>,
     subscription: &'r Subscription<'a>,
     /// As of the last record that needed it.
     published: &'r mut Published,
@@ -30,9 +33,10 @@ pub struct Replay<'r, 'a> {
 }
 
 impl<'r, 'a> Replay<'r, 'a> {
-    /// `published` is as of just before the commit.
+    /// `published` is as of just before the commit. `members` follow the transaction that `output` has begun.
     pub fn new(
         (commit, log): (Timestamp, Log),
+        members: VecDeque<Member>,
         subscription: &'r Subscription<'a>,
         published: &'r mut Published,
         output: &'r mut Output,
@@ -40,6 +44,7 @@ impl<'r, 'a> Replay<'r, 'a> {
         Self {
             commit,
             log,
+            members,
             subscription,
             published,
             redefined: None,
@@ -99,6 +104,12 @@ impl<'r, 'a> Replay<'r, 'a> {
                 text,
             } => self.define(database, oid, &text)?,
             Record::Truncation { tables, options } => self.truncate(tables, options).await?,
+            Record::Boundary(_) => {
+                if let Some(next) = self.members.pop_front() {
+                    self.output.commit();
+                    self.output.begin(next);
+                }
+            }
             Record::Complete
             | Record::Unlogged { .. }
             | Record::OldReplacement
@@ -114,7 +125,14 @@ impl<'r, 'a> Replay<'r, 'a> {
         let Some(relation) = self.relation(table).await? else {
             return Ok(());
         };
-        let (new, old) = (self.last_row(key).await?, self.take_old_row(key).await?);
+        let overwritten = (self.log.named.get_mut(key)).and_then(|it| it.overwritten.pop_front());
+        let (new, old) = match overwritten {
+            Some(change) => {
+                let old = self.take_old_row(key).await?;
+                (change.mutation.apply(&old, &change.parameters)?, old)
+            }
+            None => (self.last_row(key).await?, self.take_old_row(key).await?),
+        };
         Ok(self.give_row(&relation, Some(old), new, Part::Whole)?)
     }
 
@@ -217,15 +235,16 @@ impl<'r, 'a> Replay<'r, 'a> {
     }
 
     async fn check_served(&mut self, tables: &[Oid]) -> Result<(), TxnError> {
+        let commit = self.output.transaction();
+        let tables = if self.output.is_news(commit) {
+            tables
+        } else {
+            &[]
+        };
         for table in tables {
             self.adopt_definitions().await?;
             self.subscription
-                .check_served(
-                    self.published,
-                    *table,
-                    self.commit,
-                    self.log.has_definitions,
-                )
+                .check_served(self.published, *table, commit, self.log.has_definitions)
                 .await?;
         }
         Ok(())

@@ -19,6 +19,8 @@ pub struct Source<'a> {
     changes: vec::IntoIter<Change>,
     /// Every commit up to this is whole, once `changes` are taken.
     resolved: Timestamp,
+    /// See [`changes::Batch::passed`].
+    passed: Timestamp,
 }
 
 impl<'a> Source<'a> {
@@ -33,6 +35,7 @@ impl<'a> Source<'a> {
             skipped_tables: skipped_tables.to_vec(),
             changes: vec::IntoIter::default(),
             resolved: moment,
+            passed: moment,
         }
     }
 
@@ -49,6 +52,14 @@ impl<'a> Source<'a> {
     /// The next change, if it has been fetched. Otherwise, how far all have been taken.
     pub fn peek(&self) -> Result<&Change, Timestamp> {
         self.changes.as_slice().first().ok_or(self.resolved)
+    }
+
+    /// What a consumer may be told that it has passed, once all that has been fetched is given.
+    pub fn passed(&self) -> Timestamp {
+        match base::planted!("pass-a-moment-within-a-gap") {
+            true => self.resolved,
+            false => self.passed,
+        }
     }
 
     /// The next change, unless `commit` has no more.
@@ -93,6 +104,7 @@ impl<'a> Source<'a> {
             }
         };
         (self.changes, self.resolved) = (batch.changes.into_iter(), batch.resolved);
+        self.passed = batch.passed;
         Ok(())
     }
 }

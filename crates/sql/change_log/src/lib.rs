@@ -25,4 +25,4 @@ mod writes;
 pub use definitions::{log_definitions, log_truncation};
 pub use order::EventOrder;
 pub use statement::StatementLog;
-pub use writes::{Mutations, log_blind};
+pub use writes::{Mutations, boundary, log_blind};

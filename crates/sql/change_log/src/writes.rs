@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use base::Key;
 use catalog::{Oid, Table};
-use changefeed::{Part, Record};
+use changefeed::{Overwritten, Part, Record};
 use coordinator::{Change, TxnError, WriteSet, Written};
 use failure::Failure;
 use planner::{Batch, Events, KeyChanges, Target};
@@ -141,6 +141,19 @@ pub fn log_blind(target: &Target, batch: &mut Batch, blind: &mut WriteSet) -> Re
     (inserts.map(|it| record_of(it, Part::Whole)))
         .chain(mutations.map(|(key, _)| stored(target.table.oid, key)))
         .try_for_each(|it| blind.log_change(&it.encode()))
+}
+
+/// The record between the logs of two members of a batch. See [`Record::Boundary`].
+pub fn boundary(overwritten: &[(&Key, &Change)]) -> Vec<u8> {
+    let describe = |&(key, change): &(&Key, &Change)| match change {
+        Change::Mutate(mutation, parameters) => Some(Overwritten {
+            key: key.clone(),
+            mutation: Arc::new(unconstrained(mutation)),
+            parameters: parameters.clone(),
+        }),
+        _ => None,
+    };
+    Record::Boundary(overwritten.iter().filter_map(describe).collect()).encode()
 }
 
 fn stored(table: Oid, key: &Key) -> Record {

@@ -2,13 +2,12 @@
 //!
 //! | route | the statement | its commit |
 //! |---|---|---|
-//! | a template, in a batch | is not executed: its changes follow from its parameters | shares a ticket and its messages with the transactions that follow it in its pipeline |
-//! | a template, alone | the same | one request to each shard locks, changes and prepares |
-//! | speculation | is executed, but its changes are only gathered | the same |
+//! | speculation | is executed, but its changes are only gathered | one request to each shard locks, changes and prepares |
+//! | a template, in a batch | is not executed: its changes follow from its parameters | the same, shared with the transactions that follow it in its pipeline |
 //! | early | goes to its shards beside its trip to the oracle | prepares the rows that it has locked |
 //! | plain | waits for its snapshot, and then goes to its shards | the same |
 //!
-//! The first three are the *fast path*: they gather a write set, and send nothing before the commit.
+//! The first two are the *fast path*: they gather a write set, and send nothing before the commit.
 //! A transaction stays on it only if each of its statements does.
 //!
 //! [`choose`] is the only place where that is decided. It has three callers:
@@ -29,8 +28,7 @@ use crate::Prepared;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Route {
-    BatchedTemplate,
-    LoneTemplate,
+    Template,
     Speculation,
     Early,
     Plain,
@@ -102,10 +100,8 @@ pub fn choose(fitness: Option<&Fitness>, circumstances: &Circumstances<'_>) -> C
             Route::Speculation,
             Some("its transaction was not read ahead"),
         )
-    } else if fitness.against_batch.is_some() {
-        (Route::LoneTemplate, fitness.against_batch)
     } else {
-        (Route::BatchedTemplate, None)
+        (Route::Template, None)
     };
     Choice {
         route,
@@ -183,8 +179,7 @@ impl Route {
     /// As `EXPLAIN` shows it.
     pub fn name(self) -> &'static str {
         match self {
-            Self::BatchedTemplate => "template, in a batch",
-            Self::LoneTemplate => "template, alone",
+            Self::Template => "template, in a batch",
             Self::Speculation => "speculation",
             Self::Early => "early",
             Self::Plain => "plain",

@@ -16,15 +16,13 @@ pub const READS_THE_CLOCK: Obstacle = "it reads the clock";
 /// What keeps a statement off a route, in words that follow "because".
 pub type Obstacle = &'static str;
 
-/// Each of the three obstacles matters only if there is none before it.
+/// The second obstacle matters only if the first is absent.
 #[derive(Clone, Copy, Default)]
 pub struct Fitness {
     /// Why its changes cannot be gathered in a write set, and sent with the commit.
     pub against_write_set: Option<Obstacle>,
     /// Why it takes the executor to gather them.
     pub against_template: Option<Obstacle>,
-    /// Why its transaction cannot share a commit with others.
-    pub against_batch: Option<Obstacle>,
     /// Whether its plan is [`Early::Reads`].
     pub reads_one_row: bool,
     /// Whether its plan is [`Early::Locks`].
@@ -80,9 +78,6 @@ impl Fitness {
         Self {
             against_write_set,
             against_template,
-            // A change feed must show each transaction by itself.
-            against_batch: (writes.iter().any(|it| it.stores().any(|it| it.is_logged)))
-                .then_some("its table is published"),
             reads_one_row: matches!(plan.early, Early::Reads(_)),
             only_locks_named_rows: matches!(plan.early, Early::Locks),
             calls_routines,

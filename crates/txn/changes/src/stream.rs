@@ -42,6 +42,9 @@ pub struct Batch {
     pub changes: Vec<Change>,
     /// Every commit up to this has now been given whole.
     pub resolved: Timestamp,
+    /// The same, but never within the gap that the oracle has left below a commit which is still to come.
+    /// A feed gives the transactions of a batch timestamps from there.
+    pub passed: Timestamp,
     /// That in which it was read.
     pub generation: Generation,
 }
@@ -71,6 +74,8 @@ pub struct Stream {
     omits_old_rows: bool,
     /// All before this has been given.
     given: Cursor,
+    /// See [`Batch::passed`].
+    passed: Timestamp,
     /// That of all that the lanes have read.
     generation: Option<Generation>,
     lanes: Vec<Lane>,
@@ -118,6 +123,7 @@ impl Stream {
             skipped_tables: filter.skipped_tables.into(),
             omits_old_rows: filter.omits_old_rows,
             given: Cursor::after(moment),
+            passed: moment,
             generation: None,
             lanes: vec![Lane::new(SlotRange::ALL, Cursor::after(moment))],
             calls: FuturesUnordered::new(),
@@ -247,10 +253,10 @@ impl Stream {
             bytes += change.size_bytes();
             changes.push(change);
         }
-        self.given = heads.peek().map_or(frontier, |Reverse((next, _))| Cursor {
+        self.move_to(heads.peek().map_or(frontier, |Reverse((next, _))| Cursor {
             commit: next.commit,
             key: next.key.as_bytes().to_vec(),
-        });
+        }));
         for Reverse((change, number)) in heads {
             self.lanes[number].changes.push_front(change);
         }
@@ -259,8 +265,20 @@ impl Stream {
         Some(Batch {
             changes,
             resolved,
+            passed: self.passed,
             generation,
         })
+    }
+
+    /// A cursor with a key is at a real commit, so the moment just before it may be in that commit's gap. One
+    /// with none follows a timestamp that was issued, or precedes a commit that spilled, which no batch does.
+    fn move_to(&mut self, place: Cursor) {
+        if place.key.is_empty() {
+            self.passed = place.resolved();
+        } else if !self.given.key.is_empty() && self.given.commit < place.commit {
+            self.passed = self.given.commit;
+        }
+        self.given = place;
     }
 }
 

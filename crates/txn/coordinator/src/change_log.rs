@@ -34,6 +34,8 @@ pub(crate) struct ChangeLog {
     pub records: u64,
     /// See [`crate::log_numbers`]. It has one before its first piece is written.
     pub number: Option<u64>,
+    /// How many transactions it is of. Those of a batch have consecutive numbers.
+    pub transactions: u64,
     pieces: u64,
     pub unwritten: Vec<u8>,
 }
@@ -53,6 +55,7 @@ impl Default for ChangeLog {
             slot: Slot(0),
             records: 0,
             number: None,
+            transactions: 1,
             pieces: 0,
             unwritten: Vec::new(),
         }
@@ -63,6 +66,16 @@ impl ChangeLog {
     pub fn append(&mut self, record: &[u8]) {
         self.records += 1;
         self.unwritten.extend_from_slice(record);
+    }
+
+    /// Adds the log of a batch's next member. `boundary` is the record between the two, if both have any.
+    pub fn join(&mut self, boundary: &[u8], next: &Self) {
+        if self.records > 0 && next.records > 0 {
+            self.append(boundary);
+            self.transactions += 1;
+        }
+        self.records += next.records;
+        self.unwritten.extend_from_slice(&next.unwritten);
     }
 
     /// The changes that write all that is unwritten.
@@ -162,9 +175,10 @@ pub(crate) struct LogNumbers {
 }
 
 impl LogNumbers {
-    pub fn take(&self) -> Option<u64> {
+    /// The first of `count` consecutive numbers. If fewer are left, those are never used.
+    pub fn take(&self, count: u64) -> Option<u64> {
         let (first, end) = self.unused.get();
-        self.unused.set((end.min(first + 1), end));
-        (first < end).then_some(first)
+        self.unused.set((end.min(first + count), end));
+        (first + count <= end).then_some(first)
     }
 }

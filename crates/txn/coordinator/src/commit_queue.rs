@@ -71,7 +71,12 @@ impl Coordinator {
     /// Commits what a speculative transaction has gathered. Drop this, and the outcome is unknown.
     pub async fn commit_write_set(&self, mut write_set: WriteSet, timeouts: Timeouts) -> Outcome {
         if write_set.has_logged_changes() {
-            write_set.close_change_log(Box::pin(self.next_log_number()).await, &self.0.host);
+            let count = write_set.log_transactions();
+            let number = match self.0.log_numbers.take(count) {
+                Some(number) => number,
+                None => Box::pin(self.next_log_numbers(count)).await,
+            };
+            write_set.close_change_log(number, &self.0.host);
         }
         if self.0.jobs.borrow().is_none() {
             self.use_commit_queue(self.open_commit_queue());

@@ -15,19 +15,25 @@ const BLOCK: u64 = 4096;
 const MAX_WAIT: Duration = Duration::from_millis(500);
 
 impl Coordinator {
-    pub(crate) async fn next_log_number(&self) -> u64 {
+    /// The first of `count` consecutive numbers.
+    pub(crate) async fn next_log_numbers(&self, count: u64) -> u64 {
         let (host, numbers) = (&self.0.host, &self.0.log_numbers);
-        if let Some(number) = numbers.take() {
-            return number;
+        loop {
+            if let Some(number) = numbers.take(count) {
+                return number;
+            }
+            let deadline = numbers.deadline.get().unwrap_or_else(|| {
+                host.spawn(self.clone().draw_log_numbers());
+                host.now() + MAX_WAIT
+            });
+            numbers.deadline.set(Some(deadline));
+            // Others who waited may have used up the block by its turn. It then draws the next.
+            let (left, spent) = (deadline - host.now().min(deadline), numbers.unused.get());
+            let has_come = numbers.drawn.wait_until(|| numbers.unused.get() != spent);
+            if host.timeout(left, has_come).await.is_err() {
+                return host.random();
+            }
         }
-        let deadline = numbers.deadline.get().unwrap_or_else(|| {
-            host.spawn(self.clone().draw_log_numbers());
-            host.now() + MAX_WAIT
-        });
-        numbers.deadline.set(Some(deadline));
-        let left = deadline - host.now().min(deadline);
-        let number = host.timeout(left, numbers.drawn.wait_for(|| numbers.take()));
-        number.await.unwrap_or_else(|_| host.random())
     }
 
     async fn draw_log_numbers(self) {

@@ -21,7 +21,7 @@ impl Transaction {
 
     pub(crate) async fn write_change_log(&mut self) -> Result<(), TxnError> {
         if self.log.number.is_none() {
-            self.log.number = Some(Coordinator(self.shared.clone()).next_log_number().await);
+            self.log.number = Some(Coordinator(self.shared.clone()).next_log_numbers(1).await);
         }
         let (unwritten, mut longest) = (&self.log.unwritten, None);
         let recent = self.savepoints.log_positions().rev();

@@ -4,7 +4,10 @@
 //! atomicity. This model covers what the client is told, and who may wait for whom. The connection
 //! picks any size of group. A group may be refused, and may lose sight of the oracle once it has
 //! asked to commit. One rival wants the same two rows.
+//!
+//! [`feed`] covers what a change feed shows of a group.
 
+pub mod feed;
 #[cfg(test)]
 mod tests;
 

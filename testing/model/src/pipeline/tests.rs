@@ -1,7 +1,7 @@
 use stateright::{Checker, Model};
 
 use super::Request::{Doomed, Read, Write};
-use super::{AS_TOLD, NO_DEADLOCK, Pipeline, Rival, Rule};
+use super::{AS_TOLD, NO_DEADLOCK, Pipeline, Rival, Rule, feed};
 
 /// Every pipeline of three requests, with each way of syncing and each rival.
 fn pipelines(without: Option<Rule>) -> impl Iterator<Item = Pipeline> {
@@ -44,5 +44,30 @@ fn without_any_one_rule_it_can() {
             panic!("{rule:?} is not needed");
         };
         println!("without {rule:?}: {:?}", path.into_actions());
+    }
+}
+
+#[test]
+fn a_feed_gives_each_transaction_of_a_batch_once_wherever_its_consumer_restarts() {
+    let checker = feed::Feed { without: None }.checker().spawn_dfs().join();
+    checker.assert_properties();
+    println!("{} states", checker.unique_state_count());
+}
+
+#[test]
+fn a_feed_without_any_one_rule_loses_repeats_or_falsifies_a_transaction() {
+    use feed::Rule::*;
+    for (rule, property) in [
+        (NoMomentInAGapIsPassed, feed::NOTHING_PASSED),
+        (ConfirmedMembersAreNotGivenAgain, feed::IN_ORDER),
+        (ConfirmedMembersAreStillReplayed, feed::IN_ORDER),
+        (OverwrittenUpdatesAreLogged, feed::IN_ORDER),
+    ] {
+        let without = Some(rule);
+        let checker = feed::Feed { without }.checker().spawn_bfs().join();
+        assert!(
+            checker.discovery(property).is_some(),
+            "{rule:?} is not needed"
+        );
     }
 }

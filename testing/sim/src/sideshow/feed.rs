@@ -36,6 +36,7 @@ pub const FEED: Bill = Bill {
 
 const TABLES: [&str; 2] = ["wallets", "badges"];
 const PAY: &str = "UPDATE wallets SET n = n + $2 WHERE id = $1";
+const PAY_AND_SHOW: &str = "UPDATE wallets SET n = n + $2 WHERE id = $1 RETURNING n";
 const PAYERS_AT_ONCE: u64 = 4;
 const IN_USE: &str = "55006";
 const INVALIDATED: &str = "55000";
@@ -154,6 +155,28 @@ impl Feed {
             payer.send(&requests, Protocol::Extended).await.last()
         };
         try_join_all(payers.iter_mut().map(pay)).await?;
+        Ok(())
+    }
+
+    /// The transactions of one pipeline commit as a batch, which stores only the last version of each wallet.
+    async fn pay_in_a_pipeline(&self, stage: &mut Stage<'_>) -> Result<(), Halt> {
+        let (random, mut requests) = (stage.random, Vec::new());
+        let pay = random.pick(&[PAY, PAY_AND_SHOW]);
+        for _ in 0..random.within(2..=8) {
+            let (low, amount) = (
+                random.within(1..=self.wallets - 1) as i64,
+                random.pick(&[1, 7]),
+            );
+            requests.push("BEGIN".into());
+            requests.push(Request::new(pay, [low, -amount]));
+            requests.push(Request::new(pay, [low + 1, amount]));
+            requests.push("COMMIT".into());
+        }
+        stage
+            .client
+            .send(&requests, Protocol::Extended)
+            .await
+            .last()?;
         Ok(())
     }
 
@@ -377,6 +400,7 @@ impl Sideshow for Feed {
         {
             Some(_alone) => self.consume(stage, events).await.map(drop),
             None if stage.random.chance(0.1) => self.pay_at_once(stage).await,
+            None if stage.random.chance(0.3) => self.pay_in_a_pipeline(stage).await,
             None => self.write(stage).await,
         }
     }

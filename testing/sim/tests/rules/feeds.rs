@@ -24,8 +24,12 @@ async fn text(teller: &mut Teller, query: &str) -> String {
 
 /// Each line of `test_decoding`, with only the last value of a row.
 async fn lines(teller: &mut Teller) -> String {
+    lines_of(teller, CHANGES).await
+}
+
+async fn lines_of(teller: &mut Teller, changes: &str) -> String {
     let line = r"regexp_replace(data, '^table \S+ (\w+):.*:', '\1 ')";
-    text(teller, &format!("SELECT {line} FROM {CHANGES}")).await
+    text(teller, &format!("SELECT {line} FROM {changes}")).await
 }
 
 fn log_pieces(bank: &Bank) -> usize {
@@ -92,6 +96,86 @@ fn each_transaction_of_a_pipeline_is_given_by_itself() {
                 "BEGIN, INSERT 1, COMMIT, BEGIN, DELETE 1, COMMIT"
             );
         }
+    });
+}
+
+/// Sends transactions that write the same rows again and again, and checks that they share one commit.
+/// `before` is run just before that.
+async fn send_a_batch(bank: &Bank<'_>, teller: &mut Teller, before: &[&str]) {
+    let statements = [
+        "INSERT INTO outbox VALUES (1); UPDATE accounts SET balance = 2 * balance WHERE id = bob",
+        PAY,
+        "DELETE FROM outbox WHERE id = 1",
+        "UPDATE accounts SET balance = balance - 50 WHERE id = bob AND balance > 50 RETURNING balance",
+        PAY,
+        "INSERT INTO outbox VALUES (1)",
+        "DELETE FROM outbox WHERE id = 1; UPDATE accounts SET balance = 100 WHERE id = bob",
+    ];
+    let pipeline = statements
+        .map(|it| format!("BEGIN; {it}; COMMIT;"))
+        .concat();
+    // The first run plans the statements.
+    run(teller, &[&pipeline]).await;
+    lines(teller).await;
+    run(teller, before).await;
+    bank.settled().await;
+    let logs = log_pieces(bank);
+    run(teller, &[&pipeline]).await;
+    bank.settled().await;
+    // The pieces of one log, and nothing else.
+    assert_eq!(log_pieces(bank), logs + 1);
+}
+
+const BATCH: [&str; 7] = [
+    "BEGIN, INSERT 1, UPDATE 200, COMMIT",
+    "BEGIN, UPDATE 103, COMMIT",
+    "BEGIN, DELETE 1, COMMIT",
+    "BEGIN, UPDATE 150, COMMIT",
+    "BEGIN, UPDATE 104, COMMIT",
+    "BEGIN, INSERT 1, COMMIT",
+    "BEGIN, DELETE 1, UPDATE 100, COMMIT",
+];
+
+#[test]
+fn each_transaction_of_a_batch_has_its_own_rows_lsns_and_xid() {
+    tell_catching(&["forget-what-a-batch-overwrites"], async |bank| {
+        let teller = &mut bank.teller().await;
+        run(teller, &[OUTBOX, OPEN]).await;
+        send_a_batch(bank, teller, &[]).await;
+        let peek = CHANGES.replace("get", "peek");
+        let steps =
+            format!("SELECT lsn - lag(lsn) OVER () AS step, xid FROM {peek} WHERE data <> 'BEGIN'");
+        let summary = format!("SELECT min(step) > 0, count(DISTINCT xid) FROM ({steps}) AS s");
+        assert_eq!(text(teller, &summary).await, "t, 7");
+        assert_eq!(lines(teller).await, BATCH.join(", "));
+    });
+}
+
+#[test]
+fn a_slot_can_stop_after_any_transaction_of_a_batch() {
+    tell_catching(&["give-a-batch-again-from-its-start"], async |bank| {
+        let teller = &mut bank.teller().await;
+        run(teller, &[OUTBOX, OPEN]).await;
+        send_a_batch(bank, teller, &[]).await;
+        let one = CHANGES.replace("NULL, NULL", "NULL, 1");
+        for expected in BATCH {
+            assert_eq!(lines_of(teller, &one).await, expected);
+        }
+        assert_eq!(lines(teller).await, "");
+    });
+}
+
+/// A wide row fills what the stream gives at once, so that stops at the first change of the batch.
+#[test]
+fn a_feed_that_stops_just_before_a_batch_passes_none_of_its_transactions() {
+    tell_catching(&["pass-a-moment-within-a-gap"], async |bank| {
+        let teller = &mut bank.teller().await;
+        let letters = "CREATE TABLE letters (body text, id int PRIMARY KEY)";
+        run(teller, &[OUTBOX, letters, OPEN]).await;
+        let wide = "INSERT INTO letters VALUES (repeat('x', 300000), 7)";
+        send_a_batch(bank, teller, &[wide]).await;
+        let expected = format!("BEGIN, INSERT 7, COMMIT, {}", BATCH.join(", "));
+        assert_eq!(lines(teller).await, expected);
     });
 }
 

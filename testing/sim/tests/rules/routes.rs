@@ -43,8 +43,8 @@ fn whole_transactions_send_as_many_fused_requests_as_their_explained_route_impli
         (
             "",
             "UPDATE published SET n = n + 1 WHERE id = 1",
-            "template, alone, because its table is published",
-            TIMES,
+            "template, in a batch",
+            1,
         ),
         ("", "SELECT bump()", "template, in a batch", 1),
         (

@@ -9,6 +9,7 @@ mod numbers;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use base::ClusterVersion;
 use bytes::Bytes;
 use coordinator::{CatalogEpoch, CommitBatch, WriteSet, WriteSetError};
 use parser::ast::{Access, IsolationLevel, Sequel, SessionStatement, Statement, TransactionMode};
@@ -34,10 +35,10 @@ pub struct Templated {
     pub style: Style,
     pub(super) epoch: CatalogEpoch,
     earlier_echoes: usize,
+    /// Whether every feed in the cluster can tell the members of a batch apart.
+    may_share_a_log: bool,
     /// From its first write on, with that statement's track record.
     gathered: Option<(WriteSet, Rc<TrackRecord>)>,
-    /// Whether the route of any of its statements keeps it out of a batch.
-    must_commit_alone: bool,
     answers: SmallVec<[Answer; 4]>,
     calls: SmallVec<[Call; 6]>,
     /// The text of its last statement, if that had literals.
@@ -62,7 +63,6 @@ pub struct Pipeline {
     calls: SmallVec<[Call; 6]>,
     tally: Tally,
     // These are the first transaction's.
-    must_commit_alone: bool,
     answers: SmallVec<[Answer; 4]>,
     original: String,
     track_record: Rc<TrackRecord>,
@@ -86,7 +86,6 @@ impl Pipeline {
             batch: CommitBatch::new(write_set),
             calls: first.calls,
             tally: first.tally,
-            must_commit_alone: first.must_commit_alone,
             answers: first.answers,
             original: first.original,
             track_record,
@@ -96,8 +95,8 @@ impl Pipeline {
 
     pub fn push(&mut self, next: Templated) -> Result<(), Unexpected> {
         let (write_set, _) = next.gathered.ok_or(Unexpected)?;
-        Unexpected::unless(!self.must_commit_alone && !next.must_commit_alone)?;
-        Unexpected::unless(self.batch.push(write_set))?;
+        let boundary = next.may_share_a_log.then_some(change_log::boundary as _);
+        Unexpected::unless(self.batch.push(write_set, boundary))?;
         self.calls.extend(next.calls);
         self.tally = next.tally;
         Ok(())
@@ -116,7 +115,7 @@ impl Templated {
 
     /// Fails unless the route of its next statement is that of a template.
     fn check_route(
-        &mut self,
+        &self,
         prepared: &Prepared,
         plan: &Plan,
         session_state: &SessionState,
@@ -133,12 +132,8 @@ impl Templated {
             has_advisory_locks: session_state.locks.guard_commits(),
             ..Circumstances::default()
         };
-        match route::choose(Some(&plan.fitness), &circumstances).route {
-            Route::BatchedTemplate => {}
-            Route::LoneTemplate => self.must_commit_alone = true,
-            Route::Speculation | Route::Early | Route::Plain => return Err(Unexpected),
-        }
-        Ok(())
+        let choice = route::choose(Some(&plan.fitness), &circumstances);
+        Unexpected::unless(choice.route == Route::Template)
     }
 
     fn note_call(&mut self, prepared: &Prepared, origin: Origin<'_>, rows: u64) {
@@ -216,7 +211,7 @@ impl Session {
             epoch: self.engine.coordinator().likely_catalog(),
             earlier_echoes: earlier.map_or(0, |it| it.batch.echoes()),
             gathered: None,
-            must_commit_alone: false,
+            may_share_a_log: self.session_state.cluster_version() >= ClusterVersion::V8,
             answers: SmallVec::new(),
             calls: SmallVec::new(),
             original: String::new(),

@@ -6,9 +6,8 @@
 //! nothing of any one transaction. In order it would hold one transaction's locks while it queued for
 //! the next one's, and so could deadlock where its client could not.
 //!
-//! A change feed must show each transaction by itself, so one that has a change log joins no batch.
-//! Before the cluster keeps such logs, a feed has only the one version that a batch stores of each row.
-//! A batch then ends before a transaction that would overwrite an earlier one's.
+//! A change feed must show each transaction by itself. So a batch joins its members' change logs, with a
+//! [boundary](Boundary) between each two, and the feed gives each a commit of its own.
 
 use base::{HashMap, Key};
 use oracle::CatalogEpoch;
@@ -19,11 +18,17 @@ use super::write_set::{WriteSet, is_row_lock, takes_a_turn};
 
 const MAX_CHANGES: usize = 1024;
 
+/// Makes the record of a change log that ends one member of a batch. It is given the earlier updates and
+/// deletes whose rows the next member writes again, since a batch stores only the last version of a row.
+pub type Boundary = fn(&[(&Key, &Change)]) -> Vec<u8>;
+
 /// One or more blind transactions, in order.
 pub struct CommitBatch {
     merged: WriteSet,
     /// Empty until there is a second transaction.
     uses: HashMap<Key, Use>,
+    /// The mutations of members with change logs that no later one has overwritten. Likewise empty.
+    last_mutations: HashMap<Key, Change>,
     changes: usize,
 }
 
@@ -54,6 +59,7 @@ impl CommitBatch {
             changes: first.changes().count(),
             merged: first,
             uses: HashMap::default(),
+            last_mutations: HashMap::default(),
         }
     }
 
@@ -66,23 +72,29 @@ impl CommitBatch {
         self.merged.echoes
     }
 
-    /// Returns false, and stays as it was, if `next` cannot go with the others.
-    pub fn push(&mut self, next: WriteSet) -> bool {
-        if self.merged.has_logged_changes() || next.has_logged_changes() {
-            return false;
-        }
+    /// Returns false, and stays as it was, if `next` cannot go with the others. With no `boundary`, nothing
+    /// goes with a transaction that has a change log.
+    pub fn push(&mut self, next: WriteSet, boundary: Option<Boundary>) -> bool {
+        let logs = [&self.merged, &next].map(WriteSet::has_logged_changes);
         if self.uses.is_empty() {
             self.uses.reserve(16 * self.changes);
             note_uses(&mut self.uses, &self.merged);
+            note_last_mutations(&mut self.last_mutations, &self.merged);
         }
+        let boundary = match (boundary, logs) {
+            (Some(boundary), [true, true]) => boundary(&self.overwritten_by(&next)),
+            (Some(_), _) | (None, [false, false]) => Vec::new(),
+            (None, _) => return false,
+        };
         let clashes = |(key, change): &(Key, Change)| {
             // A lock must be the first that its transaction does with a row, and to a shard a batch is one.
             (self.uses.get(key)).is_some_and(|&it| it != Use::of(change) || is_row_lock(change))
         };
         let size = |(key, change): &(Key, Change)| key.as_bytes().len() + change.size_bytes();
-        let (changes, bytes) = (next.changes().count(), next.changes().map(size).sum());
+        let log_bytes = boundary.len() + next.log.unwritten.len();
+        let bytes = next.changes().map(size).sum::<usize>() + log_bytes;
         if next.catalog != self.merged.catalog
-            || self.changes + changes > MAX_CHANGES
+            || self.changes + next.changes().count() > MAX_CHANGES
             || self.merged.room_bytes < bytes
             || next.is_backdated() && self.ends_in_an_addition()
             || next.changes().any(clashes)
@@ -90,6 +102,20 @@ impl CommitBatch {
             return false;
         }
         note_uses(&mut self.uses, &next);
+        note_last_mutations(&mut self.last_mutations, &next);
+        self.merged.room_bytes -= bytes;
+        self.merge(next, &boundary);
+        true
+    }
+
+    fn overwritten_by(&self, next: &WriteSet) -> Vec<(&Key, &Change)> {
+        let written = next.changes().filter(|it| !matches!(it.1, Change::Lock(_)));
+        let written = written.filter(|_| !base::planted!("forget-what-a-batch-overwrites"));
+        Vec::from_iter(written.filter_map(|(key, _)| self.last_mutations.get_key_value(key)))
+    }
+
+    fn merge(&mut self, next: WriteSet, boundary: &[u8]) {
+        let changes = next.changes().count();
         let WriteSet {
             rounds,
             echoes,
@@ -99,7 +125,7 @@ impl CommitBatch {
             is_batch: _,
             rank: _,
             has_redrawn: _,
-            log: _,
+            log,
             backdated,
             has_row_locks,
         } = next;
@@ -122,9 +148,8 @@ impl CommitBatch {
             false => self.merged.rounds.extend(rounds),
         }
         self.merged.echoes += echoes;
-        self.merged.room_bytes -= bytes;
+        self.merged.log.join(boundary, &log);
         self.merged.is_batch = true;
-        true
     }
 
     /// Whether to backdate all of it would make an addition take its row to itself.
@@ -145,6 +170,19 @@ fn note_uses(uses: &mut HashMap<Key, Use>, write_set: &WriteSet) {
         let known = uses.entry(key.clone()).or_insert(kind);
         if *known != kind {
             *known = Use::Mixture;
+        }
+    }
+}
+
+fn note_last_mutations(last_mutations: &mut HashMap<Key, Change>, write_set: &WriteSet) {
+    for (key, change) in write_set
+        .changes()
+        .filter(|_| write_set.has_logged_changes())
+    {
+        match change {
+            Change::Lock(_) => {}
+            Change::Mutate(..) => drop(last_mutations.insert(key.clone(), change.clone())),
+            _ => drop(last_mutations.remove(key)),
         }
     }
 }

@@ -241,6 +241,11 @@ impl WriteSet {
         self.log.records > 0
     }
 
+    /// How many transactions its change log is of.
+    pub(crate) fn log_transactions(&self) -> u64 {
+        self.log.transactions
+    }
+
     /// Has its last round write its change log too, beside a row that it changes.
     pub(crate) fn close_change_log(&mut self, number: u64, host: &base::Host) {
         self.log.number = Some(number);

@@ -39,6 +39,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The disk of {{ $labels.instance }} is over 95% full"}
 
+      - alert: LedgerlineWritesStalled
+        expr: rate(ledgerline_store_stall_seconds_total{of="writes"}[5m]) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The store of {{ $labels.instance }} cannot keep up with its writes"}
+
       - alert: LedgerlineCertificateExpiring
         expr: ledgerline_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         for: 5m

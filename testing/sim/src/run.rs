@@ -48,6 +48,9 @@ pub fn run_seed(sim: &Sim, only: Option<Fault>, bill: Option<Bill>) -> Result<Su
     let mut scenario = Scenario::draw(sim.random());
     let sizes = Random::new(sim.seed().rotate_left(40) ^ 5);
     scenario::vary_row_cache(&sizes, &mut scenario.layout.settings);
+    if Random::new(sim.seed().rotate_left(24) ^ 11).chance(0.3) {
+        sim.make_stores_cold();
+    }
     let plot = Random::new(sim.seed().rotate_left(16) ^ 1);
     let only = only.or(scenario::draw_ambush(&plot).filter(|_| bill.is_none()));
     if only == Some(Fault::Disaster) {

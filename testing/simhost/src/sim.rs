@@ -62,6 +62,11 @@ impl Sim {
         self.world.are_threads_prompt.set(true);
     }
 
+    /// From now on no store has any row in memory, so whoever must not wait has it read on another thread.
+    pub fn make_stores_cold(&self) {
+        self.world.are_stores_cold.set(true);
+    }
+
     /// Prints every `tracing` event from now on. This does not change what happens.
     pub fn print_trace(&self) {
         let mut tracing = self.tracing.borrow_mut();

@@ -19,6 +19,8 @@ pub(crate) struct World {
     pub wakeups: Wakeups,
     pub computing: Cell<Computing>,
     pub are_threads_prompt: Cell<bool>,
+    /// Whether every row that a store is asked for lies on its disk.
+    pub are_stores_cold: Cell<bool>,
     pub disturbances: Disturbances,
     /// Every process that has started, by its number.
     pub processes: RefCell<Vec<Weak<Process>>>,
@@ -35,6 +37,7 @@ impl World {
             wakeups: Wakeups::default(),
             computing: Cell::default(),
             are_threads_prompt: Cell::default(),
+            are_stores_cold: Cell::default(),
             disturbances: Disturbances::default(),
             processes: RefCell::default(),
             now: Cell::default(),

@@ -210,6 +210,11 @@ impl Reporter {
         assert!(self.0.medium.set(medium).is_ok(), "a node has one disk");
     }
 
+    /// `None` for a node with no store.
+    pub fn compactions(&self) -> Option<storage::Compactions> {
+        Some(self.0.medium.get()?.compactions())
+    }
+
     pub fn cluster(&self) -> Option<ClusterId> {
         self.0.cluster.get()
     }

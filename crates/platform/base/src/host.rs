@@ -48,6 +48,8 @@ pub enum Pool {
     Moderate,
     /// For jobs that may take seconds. They share what processor time is left over.
     Costly,
+    /// For reads of the disk that requests are waiting for. They take little processor time, so many run at once.
+    Reads,
 }
 
 pub trait Scheduler {
@@ -288,9 +290,18 @@ impl Host {
         T: Send + 'static,
         Job: FnOnce() -> T + Send + 'static,
     {
+        self.offload_to(Pool::Brief, job)
+    }
+
+    /// The same, in a given pool.
+    pub fn offload_to<T, Job>(&self, pool: Pool, job: Job) -> impl Future<Output = T> + use<T, Job>
+    where
+        T: Send + 'static,
+        Job: FnOnce() -> T + Send + 'static,
+    {
         let (done, result) = oneshot::channel();
         self.0
-            .offload(Pool::Brief, Box::new(move || drop(done.send(job()))));
+            .offload(pool, Box::new(move || drop(done.send(job()))));
         async { result.await.expect("an offloaded job runs to its end") }
     }
 

@@ -124,6 +124,24 @@ impl Twin {
         }
     }
 
+    fn assert_fetches_match(&self, store: &dyn storage::Store, random: &mut Rng) {
+        let keys = Vec::from_iter((0..50).map(|it| (GROUPS[it % 2], draw_key(random))));
+        let expected = |(group, key): &(GroupId, Vec<u8>)| {
+            Some(&self.0.get(&(*group, Space::Latest))?.get(key)?[..])
+        };
+        for row @ (group, key) in &keys {
+            let mut check = |found: Option<&[u8]>| assert!(found == expected(row));
+            store.read_in_memory(*group, key, &mut check).unwrap();
+        }
+        let found = store.read_elsewhere(keys.clone())().unwrap();
+        assert!(
+            found
+                .iter()
+                .map(Option::as_deref)
+                .eq(keys.iter().map(expected))
+        );
+    }
+
     fn assert_keys_match(&self, group: GroupId, view: &dyn View, random: &mut Rng) {
         for space in Space::ALL {
             let rows = self.0.get(&(group, space)).cloned().unwrap_or_default();
@@ -211,7 +229,10 @@ proptest! {
                     now += 1;
                     disk.store.write(&twin.draw_batch(random.u64(..), now)).unwrap();
                 },
-                Step::Read => twin.assert_matches([&*disk.store; 2], random),
+                Step::Read => {
+                    twin.assert_fetches_match(&*disk.store, random);
+                    twin.assert_matches([&*disk.store; 2], random);
+                }
                 Step::Freeze => views.push((GROUPS.map(|it| disk.store.freeze(it)), twin.clone())),
                 Step::BeginFlush => drop(disk.store.flush()),
                 Step::Flush => block_on(disk.store.flush()).unwrap(),

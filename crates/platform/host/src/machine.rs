@@ -26,6 +26,8 @@ const MAX_OFFLOAD_THREADS: usize = 4;
 /// The system shares the processors among this many moderate jobs, and as many costly ones. Further
 /// ones wait for a thread.
 const MAX_COMPUTING_THREADS: usize = 16;
+/// So many reads can be waiting for the disk at once.
+const MAX_READING_THREADS: usize = 32;
 /// How much lower than the node's own thread each pool runs. At 15, sixteen threads together weigh
 /// about half as much as it does.
 const BRIEF_NICENESS: i32 = 5;
@@ -35,14 +37,17 @@ const COSTLY_NICENESS: i32 = 15;
 const MAX_TASKS_BETWEEN_POLLS: u32 = 1024;
 
 /// All of a process's hosts share these pools. Their threads end when they have been idle a while.
-static MODERATE_POOL: LazyLock<Runtime> = LazyLock::new(|| pool("moderate", MODERATE_NICENESS));
-static COSTLY_POOL: LazyLock<Runtime> = LazyLock::new(|| pool("costly", COSTLY_NICENESS));
+static MODERATE_POOL: LazyLock<Runtime> =
+    LazyLock::new(|| pool("moderate", MAX_COMPUTING_THREADS, MODERATE_NICENESS));
+static COSTLY_POOL: LazyLock<Runtime> =
+    LazyLock::new(|| pool("costly", MAX_COMPUTING_THREADS, COSTLY_NICENESS));
+static READS_POOL: LazyLock<Runtime> = LazyLock::new(|| pool("reads", MAX_READING_THREADS, 0));
 
 static STARTED: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
 
-fn pool(name: &str, niceness: i32) -> Runtime {
+fn pool(name: &str, max_threads: usize, niceness: i32) -> Runtime {
     runtime::Builder::new_current_thread()
-        .max_blocking_threads(MAX_COMPUTING_THREADS)
+        .max_blocking_threads(max_threads)
         .thread_name(name)
         .thread_stack_size(STACK_BYTES)
         .on_thread_start(move || process::lower_thread_priority(niceness))
@@ -182,6 +187,7 @@ impl Scheduler for Machine {
             Pool::Brief => self.runtime.spawn_blocking(job),
             Pool::Moderate => MODERATE_POOL.spawn_blocking(|| run_costly(job)),
             Pool::Costly => COSTLY_POOL.spawn_blocking(|| run_costly(job)),
+            Pool::Reads => READS_POOL.spawn_blocking(job),
         };
     }
 

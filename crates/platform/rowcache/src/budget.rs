@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::Settings;
+use crate::ghosts::Ghosts;
 
 /// An extent is loaded with at most this much for each row that it may have.
 const USUAL_ROW_BYTES: usize = 64;
@@ -13,6 +14,8 @@ pub struct Budget {
     pub settings: Settings,
     pub extents: Account,
     pub filters: Account,
+    pub singles: Account,
+    pub ghosts: Ghosts,
 }
 
 #[derive(Clone, Default)]
@@ -27,8 +30,10 @@ pub struct Charge {
 impl Budget {
     pub fn new(settings: Settings) -> Self {
         assert!(settings.max_row_bytes <= crate::leaf::MAX_ROW_BYTES && settings.extent_rows > 0);
-        let (extents, filters) = Default::default();
+        let (extents, filters, singles) = Default::default();
         Self {
+            ghosts: Ghosts::for_a_cache_of(settings.max_bytes),
+            singles,
             settings,
             extents,
             filters,
@@ -53,8 +58,20 @@ impl Budget {
         (self.settings.max_bytes / 2).saturating_sub(self.filters.0.load(Relaxed))
     }
 
+    /// How much of one group's single rows may be on probation. One fetch brings half as much at most.
+    pub fn probation_bytes(&self) -> usize {
+        self.extent_bytes() / 4
+    }
+
+    /// Single rows may push extents out of three quarters of the memory that filters leave.
+    pub fn has_too_many_singles(&self) -> bool {
+        let left_bytes = (self.settings.max_bytes).saturating_sub(self.filters.0.load(Relaxed));
+        self.singles.0.load(Relaxed) > left_bytes / 4 * 3
+    }
+
     fn used_bytes(&self) -> usize {
-        self.extents.0.load(Relaxed) + self.filters.0.load(Relaxed)
+        let accounts = [&self.extents, &self.filters, &self.singles];
+        accounts.iter().map(|it| it.0.load(Relaxed)).sum()
     }
 }
 
@@ -67,6 +84,10 @@ impl Account {
 }
 
 impl Charge {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn set(&mut self, bytes: usize) {
         if bytes != self.bytes {
             self.account

@@ -11,7 +11,9 @@ use tokio::sync::mpsc::UnboundedSender;
 use crate::budget::Budget;
 use crate::census::{Census, Step};
 use crate::extent::Extent;
+use crate::fetcher::Miss;
 use crate::residents::Residents;
+use crate::singles::Singles;
 use crate::{Bound, table_of};
 
 /// While there is room, an extent is loaded after this many misses. Otherwise it takes as many as an
@@ -30,6 +32,7 @@ pub struct Group {
     id: GroupId,
     budget: Arc<Budget>,
     pub residents: Residents,
+    pub singles: Singles,
     censuses: HashMap<TableId, Census>,
     garbage: Option<Arc<dyn CompactionFilter>>,
     loader: UnboundedSender<GroupId>,
@@ -72,6 +75,7 @@ impl Group {
     pub fn new(id: GroupId, budget: Arc<Budget>, loader: UnboundedSender<GroupId>) -> Self {
         Self {
             id,
+            singles: Singles::new(&budget),
             budget,
             residents: Residents::default(),
             censuses: HashMap::default(),
@@ -94,11 +98,53 @@ impl Group {
             self.survey_if_due(table);
             return Some(None);
         }
-        self.residents.get(key)
+        let single = || Some(self.singles.get(key)?.map(Bytes::copy_from_slice));
+        self.residents.get(key).or_else(single)
     }
 
-    pub fn knows(&self, key: &[u8]) -> bool {
-        self.rules_out(key) || self.residents.covering(key).is_some()
+    /// The same, but it does not count as a use.
+    pub fn peek(&self, key: &[u8]) -> Option<Option<&[u8]>> {
+        match self.residents.covering(key) {
+            Some(extent) => Some(extent.get(key)),
+            None if self.rules_out(key) => Some(None),
+            None => self.singles.peek(key),
+        }
+    }
+
+    /// Whether the row would have to be read from the store, and could then be kept.
+    pub fn lacks(&self, key: &[u8]) -> bool {
+        self.residents.covering(key).is_none()
+            && !self.rules_out(key)
+            && self.singles.peek(key).is_none()
+            && table_of(key).is_some_and(|table| !self.purges(table))
+    }
+
+    fn purges(&self, table: TableId) -> bool {
+        self.garbage.as_ref().is_some_and(|it| it.purges(table))
+    }
+
+    /// The store has just been asked for a key that this [lacks](Self::lacks).
+    pub fn keep(&mut self, key: &[u8], value: Option<&[u8]>) {
+        // While there is room, the row's extent will soon be loaded.
+        let budget = &self.budget;
+        let is_admitted = value.is_some() && !budget.has_room() && budget.ghosts.note(key);
+        self.singles.add(key, value, is_admitted, budget);
+        self.note_miss(key, value);
+    }
+
+    /// The store was asked on another thread, and its answer may be out of date.
+    pub fn end_fetch(&mut self, Miss { key, lease, .. }: &Miss, value: Option<&[u8]>) {
+        if self.singles.redeem(key, *lease) {
+            return self.keep(key, value);
+        }
+        base::rare!("rowcache: a fetch is overtaken");
+    }
+
+    pub fn note_miss(&mut self, key: &[u8], value: Option<&[u8]>) {
+        match value {
+            Some(_) => self.note_missed_row(key),
+            None => self.note_missed_absence(key),
+        }
     }
 
     fn rules_out(&self, key: &[u8]) -> bool {
@@ -131,7 +177,10 @@ impl Group {
 
     /// As a follower's is. Then no write concerns it.
     pub fn is_empty(&self) -> bool {
-        self.residents.is_empty() && self.censuses.is_empty() && self.loading.is_none()
+        self.residents.is_empty()
+            && self.singles.is_empty()
+            && self.censuses.is_empty()
+            && self.loading.is_none()
     }
 
     /// The store has these changes already.
@@ -154,7 +203,7 @@ impl Group {
     }
 
     /// The store was asked for `key`, and had it.
-    pub fn note_missed_row(&mut self, key: &[u8]) {
+    fn note_missed_row(&mut self, key: &[u8]) {
         if !self.is_load_due_after(1) || self.want.is_some() {
             return;
         }
@@ -171,7 +220,7 @@ impl Group {
     }
 
     /// The store was asked for `key`, in vain.
-    pub fn note_missed_absence(&mut self, key: &[u8]) {
+    fn note_missed_absence(&mut self, key: &[u8]) {
         if let Some(table) = table_of(key) {
             self.censuses.entry(table).or_default().note_miss();
             self.survey_if_due(table);
@@ -225,10 +274,11 @@ impl Group {
             Change::Delete { key } => (key, None),
             Change::Clear => {
                 (self.residents, self.censuses, self.loading) = Default::default();
-                return;
+                return self.singles.clear();
             }
         };
         self.residents.set(key, value, &self.budget);
+        self.singles.set(key, value, &self.budget);
         if let Some(census) = value.and(table_of(key)).and_then(|it| self.census(it)) {
             census.add(key);
         }
@@ -252,6 +302,7 @@ impl Group {
 
     pub fn sift(&mut self, garbage: Arc<dyn CompactionFilter>) {
         self.residents.sift(&*garbage);
+        self.singles.sift(&*garbage);
         (self.loading).take_if(|it| table_of(&it.start).is_some_and(|it| garbage.purges(it)));
         (self.censuses).retain(|table, census| census.note_round() && !garbage.purges(*table));
         self.garbage = Some(garbage);

@@ -8,9 +8,10 @@
 //!
 //! An extent holds every row of its range, in order. So it answers for absent keys and for scans, as
 //! a cache of single rows could not. In a gap, the table's filter answers for most absent keys, which
-//! is what an insert asks about. Everything else goes to the store beneath.
+//! is what an insert asks about. Other rows are fetched from the store beneath on other threads,
+//! and the busiest of those are kept singly.
 //!
-//! Both are built in the background, and only for those who read. So a follower holds nothing.
+//! Extents and filters are built in the background, and only for those who read. So a follower holds nothing.
 //!
 //! Every write reaches the store beneath before it is applied here. So anything here may be dropped at
 //! any moment, and flushes, whole frozen views and crashes need know nothing of it. It knows that a key
@@ -19,12 +20,15 @@
 mod budget;
 mod census;
 mod extent;
+mod fetcher;
 mod filter;
+mod ghosts;
 mod group;
 mod leaf;
 mod loader;
 mod pinned;
 mod residents;
+mod singles;
 mod store;
 mod tombstones;
 
@@ -36,7 +40,7 @@ use storage::Store;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// For the extents and the filters of all groups.
+    /// For the extents, the filters and the single rows of all groups.
     pub max_bytes: usize,
     /// An extent is loaded with this many rows, and splits at twice that.
     pub extent_rows: usize,

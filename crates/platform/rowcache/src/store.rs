@@ -5,21 +5,25 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use base::{GroupId, HashMap, LocalFuture, Timestamp};
+use base::{GroupId, HashMap, Host, LocalFuture, Timestamp};
 use bytes::Bytes;
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 use storage::{
-    Batch, CompactionFilter, DiskError, SharedStore, Space, Store, Stretch, View, Visitor,
+    Batch, CompactionFilter, DiskError, ReadJob, SharedStore, Space, Store, Stretch, View, Visitor,
 };
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 use crate::Settings;
 use crate::budget::Budget;
+use crate::fetcher::{self, Fetcher, Miss};
 use crate::group::Group;
 use crate::pinned::Pinned;
 
 /// Each group nominates the least used of this many extents for an eviction.
 const CANDIDATES: usize = 4;
+/// To make room among single rows, a group's hand passes this many at a time.
+const SINGLES_IN_A_STEP: usize = 256;
 
 /// What all threads share.
 pub struct Cache {
@@ -50,6 +54,12 @@ impl Cache {
 
     /// Until the cache is within its memory. The caller holds no group's lock.
     pub fn evict(&self) {
+        while self.budget.has_too_many_singles() {
+            let groups = Vec::from_iter(self.groups.lock().values().cloned());
+            if let Some(largest) = (groups.iter()).max_by_key(|it| it.lock().singles.size_bytes()) {
+                largest.lock().singles.turn_hand(SINGLES_IN_A_STEP);
+            }
+        }
         while self.budget.is_exceeded() {
             let groups = Vec::from_iter(self.groups.lock().values().cloned());
             let nominees = (groups.iter())
@@ -68,6 +78,7 @@ impl Cache {
 pub struct CachedStore {
     cache: Arc<Cache>,
     beneath: Rc<dyn Store>,
+    fetcher: Rc<Fetcher>,
     /// Those that this thread has used, to be found without a lock that all threads take.
     groups: RefCell<HashMap<GroupId, Arc<Mutex<Group>>>>,
 }
@@ -76,6 +87,7 @@ impl CachedStore {
     pub fn new(cache: Arc<Cache>, beneath: Rc<dyn Store>) -> Self {
         let groups = RefCell::default();
         Self {
+            fetcher: Fetcher::new(cache.clone(), beneath.clone()),
             cache,
             beneath,
             groups,
@@ -99,10 +111,7 @@ impl View for CachedStore {
             return Ok(known);
         }
         let value = self.beneath.get(group, space, key)?;
-        self.with(group, |it| match value {
-            Some(_) => it.note_missed_row(key),
-            None => it.note_missed_absence(key),
-        });
+        self.with(group, |it| it.note_miss(key, value.as_deref()));
         Ok(value)
     }
 
@@ -149,8 +158,67 @@ impl Store for CachedStore {
         }
     }
 
-    fn needs_disk(&self, group: GroupId, key: &[u8]) -> bool {
-        !self.with(group, |it| it.knows(key))
+    fn fetch(
+        &self,
+        host: &Host,
+        id: GroupId,
+        keys: &mut dyn Iterator<Item = &[u8]>,
+    ) -> Result<Option<LocalFuture<'static, ()>>, DiskError> {
+        let mut batches = SmallVec::<[Rc<fetcher::Batch>; 2]>::new();
+        let (mut bytes, max_bytes) = (0, self.cache.budget.probation_bytes() / 2);
+        self.with(id, |group| {
+            for key in keys {
+                if !group.lacks(key) {
+                    continue;
+                }
+                let mut keep = |value: Option<&[u8]>| group.keep(key, value);
+                let is_in_memory = self.beneath.read_in_memory(id, key, &mut keep)?;
+                let likely_bytes = group.singles.likely_bytes(key);
+                if !is_in_memory {
+                    let miss = Miss {
+                        key: key.to_vec(),
+                        lease: group.singles.lease(key),
+                        likely_bytes,
+                    };
+                    let batch = self.fetcher.add(host, id, miss);
+                    if !batches.last().is_some_and(|it| Rc::ptr_eq(it, &batch)) {
+                        batches.push(batch);
+                    }
+                }
+                bytes += likely_bytes;
+                if bytes >= max_bytes {
+                    break;
+                }
+            }
+            Ok::<(), DiskError>(())
+        })?;
+        if bytes > 0 {
+            self.cache.evict();
+        }
+        if batches.is_empty() {
+            return Ok(None);
+        }
+        Ok(Some(Box::pin(async move {
+            for batch in batches {
+                batch.arrival().await;
+            }
+        })))
+    }
+
+    fn read_in_memory(
+        &self,
+        group: GroupId,
+        key: &[u8],
+        found: &mut dyn FnMut(Option<&[u8]>),
+    ) -> Result<bool, DiskError> {
+        match self.with(group, |it| it.peek(key).map(&mut *found)) {
+            Some(()) => Ok(true),
+            None => self.beneath.read_in_memory(group, key, found),
+        }
+    }
+
+    fn read_elsewhere(&self, keys: Vec<(GroupId, Vec<u8>)>) -> ReadJob {
+        self.beneath.read_elsewhere(keys)
     }
 
     fn has_room(&self) -> bool {

@@ -26,6 +26,9 @@ fn tell<T: 'static>(
     story: impl AsyncFnOnce(Bench) -> T + 'static,
 ) -> T {
     let sim = Sim::new(seed);
+    if !seed.is_multiple_of(4) {
+        sim.make_stores_cold();
+    }
     let machine = sim.machine("node");
     let bench = Bench {
         host: machine.host(),
@@ -150,6 +153,8 @@ fn agrees_with_the_twin(seed: u64) -> bool {
             let handles = [store.share()(), store];
             for _ in 0..600 {
                 let (group, store) = (random.pick(&GROUPS), random.pick(&handles));
+                let keys = Vec::from_iter((0..random.below(20)).map(|_| draw_key(&random)));
+                drop(store.fetch(&host, group, &mut keys.iter().map(Vec::as_slice)));
                 store.write(&twin.draw_batch(&random)).unwrap();
                 store.prefetch(group, &[&draw_key(&random), &draw_key(&random)]);
                 agrees &= twin.agrees_on_keys(&*store, group, &random);
@@ -184,8 +189,13 @@ fn every_read_matches_the_twin() {
 }
 
 #[test]
-fn the_twin_shows_a_write_that_a_load_or_a_survey_has_missed() {
-    for bug in ["load-misses-later-writes", "survey-misses-later-writes"] {
+fn the_twin_shows_a_write_that_a_load_a_survey_or_a_fetch_has_missed() {
+    for bug in [
+        "load-misses-later-writes",
+        "survey-misses-later-writes",
+        "fetch-misses-a-later-write",
+        "fetch-misses-a-clearing",
+    ] {
         probe::plant(Some(bug));
         assert!(!(0..20).all(agrees_with_the_twin), "{bug}");
     }
@@ -231,9 +241,20 @@ impl Bench {
     }
 
     fn resident_rows(&self) -> u64 {
-        (0..ROWS)
-            .map(|it| u64::from(!self.store.needs_disk(GROUPS[0], &key_of(2 * it))))
-            .sum()
+        (0..ROWS).map(|it| u64::from(self.has(2 * it))).sum()
+    }
+
+    fn has(&self, id: u64) -> bool {
+        let key = key_of(id);
+        (self.store.read_in_memory(GROUPS[0], &key, &mut |_| {})).unwrap()
+    }
+
+    async fn fetch(&self, ids: impl IntoIterator<Item = u64>) {
+        let keys = Vec::from_iter(ids.into_iter().map(key_of));
+        let mut keys = keys.iter().map(Vec::as_slice);
+        if let Some(arrival) = self.store.fetch(&self.host, GROUPS[0], &mut keys).unwrap() {
+            arrival.await;
+        }
     }
 }
 
@@ -293,6 +314,42 @@ fn absent_keys_are_known_though_no_row_is_in_memory() {
     });
 }
 
+#[test]
+fn busy_rows_stay_in_memory_though_they_are_scattered_among_ten_times_as_much() {
+    tell(1, sized(130_000), async |bench| {
+        bench.fill();
+        let busy = || (0..ROWS).step_by(100).map(|it| 2 * it);
+        let mut reads_in_place = 0;
+        for _ in 0..20_000 {
+            let id = match bench.random.chance(0.3) {
+                true => any_row(&bench.random) / 200 * 200,
+                false => any_row(&bench.random),
+            };
+            bench.fetch([id]).await;
+            let before = bench.drive.store_reads();
+            let row = bench.store.get(GROUPS[0], Space::Latest, &key_of(id));
+            assert!(row.unwrap().is_some());
+            reads_in_place += bench.drive.store_reads() - before;
+        }
+        // In so small a cache, the hand may come round twice between a fetch and its use.
+        assert!(reads_in_place < 20, "{reads_in_place}");
+        assert!(busy().filter(|id| bench.has(*id)).count() > busy().count() * 95 / 100);
+        assert!(bench.resident_rows() <= ROWS / 10);
+    });
+}
+
+#[test]
+fn a_fetch_of_many_wide_rows_reads_few_of_them() {
+    tell(1, sized(2 << 20), async |bench| {
+        let mut batch = Batch::default();
+        (0..100)
+            .for_each(|it| batch.put(GROUPS[0], Space::Latest, &[&key_of(it)], &[&[7; 100_000]]));
+        bench.store.write(&batch).unwrap();
+        bench.fetch(0..100).await;
+        assert!(bench.drive.store_reads() < 10);
+    });
+}
+
 struct Purge;
 
 impl CompactionFilter for Purge {
@@ -311,9 +368,16 @@ fn no_row_of_a_dropped_table_outlasts_the_stores() {
         bench.fill();
         bench.look_up(100, any_row).await;
         assert!(bench.resident_rows() > 0);
+        bench.fetch([2 * ROWS - 2]).await;
+        let under_way = key_of(2 * ROWS - 4);
+        let mut keys = [&under_way[..]].into_iter();
+        drop(bench.store.fetch(&bench.host, GROUPS[0], &mut keys));
         bench.store.sift(GROUPS[0], Arc::new(Purge));
         bench.look_up(100, any_row).await;
         bench.drive.compact();
         assert_eq!(bench.look_up(2000, any_row).await.0, 0);
+        for id in [2 * ROWS - 2, 2 * ROWS - 4] {
+            assert_eq!(bench.look_up(1, |_| id).await.0, 0);
+        }
     });
 }

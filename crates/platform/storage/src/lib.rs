@@ -21,8 +21,10 @@ pub use compaction_filter::CompactionFilter;
 pub use format_mark::FormatMark;
 pub use keys::{compare, split_stamp};
 pub use log::{Durability, Entry, Log, LogChange, Recovered};
-pub use medium::{Damage, DiskSpace, Medium};
-pub use store::{ArePast, Batch, Change, SharedStore, Space, Store, Stretch, View, Visitor};
+pub use medium::{Compactions, Damage, DiskSpace, Medium};
+pub use store::{
+    ArePast, Batch, Change, ReadJob, SharedStore, Space, Store, Stretch, View, Visitor,
+};
 
 /// One node's log and store.
 #[derive(Clone)]

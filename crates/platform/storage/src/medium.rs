@@ -1,6 +1,7 @@
 //! What lies beneath a store: how much room is left there, and what has rotted.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use base::GroupId;
 use serde::{Deserialize, Serialize};
@@ -31,7 +32,26 @@ impl Damage {
     }
 }
 
+/// How well a store's background work keeps up with its writes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Compactions {
+    /// Whether any is due or under way.
+    pub is_behind: bool,
+    /// About how much must be rewritten before none is due.
+    pub debt_bytes: u64,
+    /// How many files the flushes have left in level 0, in the space that has most. A read looks in each.
+    pub fresh_files: u64,
+    /// How long flushes have waited for compactions, since the store was opened.
+    pub flushes_stalled: Duration,
+    /// How long the store has [had no room](crate::Store::has_room), since it was opened.
+    pub writes_stalled: Duration,
+}
+
 pub trait Medium {
+    fn compactions(&self) -> Compactions {
+        Compactions::default()
+    }
+
     /// The file system's space, as it will be once the store has flushed all that it has taken.
     fn space_once_flushed(&self) -> Option<DiskSpace>;
 

@@ -4,7 +4,7 @@ use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::rc::Rc;
 use std::sync::Arc;
 
-use base::{Direction, GroupId, Host, Key, LocalFuture, Timestamp};
+use base::{Direction, GroupId, Host, LocalFuture, Timestamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -112,6 +112,9 @@ pub trait View {
 /// Makes a handle on a store, on the thread that is to use it.
 pub type SharedStore = Box<dyn FnOnce() -> Rc<dyn Store> + Send>;
 
+/// See [`Store::read_elsewhere`].
+pub type ReadJob = Box<dyn FnOnce() -> Result<Vec<Option<Bytes>>, DiskError> + Send>;
+
 /// As a [`View`], a store shows every batch written so far.
 pub trait Store: View {
     /// The same store, for another thread. Only one thread at a time may write a group's rows.
@@ -123,25 +126,28 @@ pub trait Store: View {
     /// Brings these rows into the processor's cache, faster than reading them one by one would.
     fn prefetch(&self, _group: GroupId, _keys: &[&[u8]]) {}
 
-    /// Whether reading this row might wait for the disk. Asking never does.
-    fn needs_disk(&self, _group: GroupId, _key: &[u8]) -> bool {
-        true
+    /// Begins to bring these rows of [`Space::Latest`] into memory, so that a `get` soon afterwards does not
+    /// wait for the disk. Returns what to wait for, unless they are there already. Of very many, it takes the first.
+    fn fetch(
+        &self,
+        _host: &Host,
+        _group: GroupId,
+        _keys: &mut dyn Iterator<Item = &[u8]>,
+    ) -> Result<Option<LocalFuture<'static, ()>>, DiskError> {
+        Ok(None)
     }
 
-    /// Reads these rows on another thread, so that reading them soon afterwards does not wait for the disk.
-    fn load(
+    /// Shows `found` what [`Space::Latest`] has for `key`. Returns false instead if that takes the disk.
+    fn read_in_memory(
         &self,
-        host: &Host,
         group: GroupId,
-        keys: Vec<Key>,
-    ) -> LocalFuture<'static, Result<(), DiskError>> {
-        let store = self.share();
-        Box::pin(host.offload(move || {
-            let store = store();
-            (keys.iter())
-                .try_for_each(|key| store.get(group, Space::Latest, key.as_bytes()).map(drop))
-        }))
-    }
+        key: &[u8],
+        found: &mut dyn FnMut(Option<&[u8]>),
+    ) -> Result<bool, DiskError>;
+
+    /// Returns a job for another thread, which reads these keys of [`Space::Latest`]. Each value is one
+    /// that its key had at some moment between this call and the job's end.
+    fn read_elsewhere(&self, keys: Vec<(GroupId, Vec<u8>)>) -> ReadJob;
 
     /// False while flushes are far behind. A writer that carries on regardless will be blocked.
     fn has_room(&self) -> bool;

@@ -11,6 +11,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use rustix::time::{ClockId, clock_gettime};
 use stats::{Histogram, Load, State, Topic};
+use storage::Compactions;
 use tls::Expiry;
 
 use crate::Monitor;
@@ -24,6 +25,7 @@ struct Readings {
     started: Duration,
     is_ready: bool,
     disk: Option<Headroom>,
+    compactions: Option<Compactions>,
     expiries: Vec<Expiry>,
     /// Absent until the node has started.
     report: Option<Report>,
@@ -47,6 +49,8 @@ impl Monitor {
         let is_ready = self.readiness().await.is_ok();
         let (report, load) = self.node.ask(question).await.ok().unzip();
         let carried = self.node.ask(async |node: Node| node.carried()).await;
+        let ask_store = async |node: Node| node.reporter().compactions();
+        let compactions = self.node.ask(ask_store).await.ok().flatten();
         let cluster = self
             .events
             .last_status()
@@ -58,6 +62,7 @@ impl Monitor {
             started: self.started,
             is_ready,
             disk: report.as_ref().and_then(Report::headroom),
+            compactions,
             expiries: self.setup.expiries(),
             report,
             load: load.flatten(),
@@ -77,6 +82,9 @@ impl Collector for Readings {
         self.report
             .iter()
             .try_for_each(|it| of_replicas(it, page))?;
+        self.compactions
+            .iter()
+            .try_for_each(|it| of_store(it, page))?;
         self.load.iter().try_for_each(|it| of_load(it, page))?;
         self.carried
             .iter()
@@ -174,6 +182,28 @@ fn of_carried(carried: &CarriedStatistics, page: &mut Page) -> fmt::Result {
         "ledgerline_oracle_declined_commits",
         "Commits whose rows it would not carry, and which then took two phases",
         declined.map(|(reason, count)| ([("reason", reason.into())], count as f64)),
+    )
+}
+
+fn of_store(compactions: &Compactions, page: &mut Page) -> fmt::Result {
+    page.gauge(
+        "ledgerline_compaction_debt_bytes",
+        "About how much must be rewritten before no compaction is due",
+        Some(compactions.debt_bytes as f64),
+    )?;
+    page.gauge(
+        "ledgerline_store_level_zero_files",
+        "Flushed files that await their first compaction",
+        Some(compactions.fresh_files as f64),
+    )?;
+    let stalls = [
+        ("flushes", compactions.flushes_stalled),
+        ("writes", compactions.writes_stalled),
+    ];
+    page.counters(
+        "ledgerline_store_stall_seconds",
+        "How long flushes have waited for compactions, and writes for flushes",
+        stalls.map(|(of, time)| ([("of", of.into())], time.as_secs_f64())),
     )
 }
 

@@ -11,6 +11,7 @@ mod backups;
 mod blind;
 mod cached_numbers;
 mod changes;
+mod cold_rows;
 mod commits;
 mod containment;
 mod crowds;

@@ -13,7 +13,8 @@ use bytes::Bytes;
 use imbl::OrdMap;
 use send_wrapper::SendWrapper;
 use storage::{
-    Batch, Change, CompactionFilter, DiskError, SharedStore, Space, Store, Stretch, View, Visitor,
+    Batch, Change, CompactionFilter, DiskError, ReadJob, SharedStore, Space, Store, Stretch, View,
+    Visitor,
 };
 
 use super::sifted::{Compactions, Reason, Sifted};
@@ -249,6 +250,26 @@ impl Store for Handle {
             }
         }
         Ok(())
+    }
+
+    fn read_in_memory(
+        &self,
+        group: GroupId,
+        key: &[u8],
+        found: &mut dyn FnMut(Option<&[u8]>),
+    ) -> Result<bool, DiskError> {
+        let is_in_memory = !self.device.world.are_stores_cold.get();
+        if is_in_memory {
+            found(self.get(group, Space::Latest, key)?.as_deref());
+        }
+        Ok(is_in_memory)
+    }
+
+    /// The job gives the oldest values that it may.
+    fn read_elsewhere(&self, keys: Vec<(GroupId, Vec<u8>)>) -> ReadJob {
+        let read = |(group, key): (_, Vec<u8>)| self.get(group, Space::Latest, &key);
+        let values = keys.into_iter().map(read).collect();
+        Box::new(|| values)
     }
 
     fn medium(&self) -> Rc<dyn storage::Medium> {

@@ -74,7 +74,7 @@ pub fn go_round(
     while is_open_after(ROUND_EVERY) {
         // A large store has too many files to list needlessly. Any failure is tried again in the next round.
         let versions = Some(
-            Space::ALL.map(|it| property(database, it, properties::CURRENT_SUPER_VERSION_NUMBER)),
+            Space::ALL.map(|it| database.property(it, properties::CURRENT_SUPER_VERSION_NUMBER)),
         );
         if versions != claimed_for
             && let Some(bytes) = claim_bytes(database)
@@ -96,14 +96,9 @@ pub fn go_round(
 pub fn claim_bytes(database: &Database) -> Option<u64> {
     let (files, mut sizes) = (database.rocks.live_files().ok()?, Vec::new());
     for space in Space::ALL {
-        let base_level = property(database, space, properties::BASE_LEVEL)?;
+        let base_level = database.property(space, properties::BASE_LEVEL)?;
         sizes.extend(Layout::of(space, &files).compaction_sizes(base_level as usize));
     }
     sizes.sort_unstable_by_key(|bytes| Reverse(*bytes));
     Some(sizes.iter().take(CONCURRENT_COMPACTIONS).sum())
-}
-
-fn property(database: &Database, space: Space, name: &properties::PropName) -> Option<u64> {
-    let family = database.family(Family::Space(space));
-    database.rocks.property_int_value_cf(family, name).ok()?
 }

@@ -9,14 +9,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rocksdb::{
-    ColumnFamily, ColumnFamilyDescriptor, DB, IngestExternalFileOptions, ReadOptions, Snapshot,
-    WriteOptions, properties,
+    ColumnFamily, ColumnFamilyDescriptor, DB, DBPinnableSlice, ErrorKind,
+    IngestExternalFileOptions, ReadOptions, ReadTier, Snapshot, WriteOptions, properties,
 };
 use storage::{DiskError, Space};
 
 use super::compaction_filters::CompactionFilters;
 use super::damage::DamageNote;
-use super::key::{Family, Prefix};
+use super::key::{Family, FiledKey, Prefix};
 use super::options::{Tuning, USUAL_COMPACTION_BYTES};
 use crate::failure::failure;
 
@@ -42,6 +42,8 @@ pub struct Database {
     max_compaction_bytes: AtomicU64,
     /// Held while anything is added, so that a key which is found absent stays so until its marker is written.
     adding: Mutex<()>,
+    only_cached: ReadOptions,
+    flushes_stalled: Mutex<Duration>,
 }
 
 impl Database {
@@ -52,7 +54,11 @@ impl Database {
             ColumnFamilyDescriptor::new(family.name(), options)
         });
         let rocks = DB::open_cf_descriptors(&tuning.database(), path, families);
+        let mut only_cached = ReadOptions::default();
+        only_cached.set_read_tier(ReadTier::BlockCache);
         let database = Self {
+            only_cached,
+            flushes_stalled: Mutex::default(),
             path: path.to_owned(),
             damage: DamageNote::read(path),
             rocks: rocks.map_err(|error| failure(path, error))?,
@@ -78,6 +84,26 @@ impl Database {
         Ok(self
             .checked(value)?
             .map(|value| Bytes::copy_from_slice(&value)))
+    }
+
+    /// Reads the newest versions of rows together.
+    pub fn get_all(&self, keys: &[FiledKey]) -> Result<Vec<Option<Bytes>>, DiskError> {
+        let family = self.family(Family::Space(Space::Latest));
+        let values = self.rocks.batched_multi_get_cf(family, keys, false);
+        let copy = |value: DBPinnableSlice<'_>| Bytes::copy_from_slice(&value);
+        (values.into_iter().map(|it| Ok(self.checked(it)?.map(copy)))).collect()
+    }
+
+    /// The newest version of a row, if the block cache is enough to tell.
+    pub fn get_cached(
+        &self,
+        key: &FiledKey,
+    ) -> Result<Option<Option<DBPinnableSlice<'_>>>, DiskError> {
+        let family = self.family(Family::Space(Space::Latest));
+        match self.rocks.get_pinned_cf_opt(family, key, &self.only_cached) {
+            Err(error) if error.kind() == ErrorKind::Incomplete => Ok(None),
+            value => self.checked(value).map(Some),
+        }
     }
 
     pub fn snapshot(&self) -> Snapshot<'_> {
@@ -127,9 +153,19 @@ impl Database {
                     == Some(0)
             {
                 thread::sleep(COMPACTION_POLL);
+                *self.flushes_stalled.lock() += COMPACTION_POLL;
             }
         }
         Ok(())
+    }
+
+    pub fn flushes_stalled(&self) -> Duration {
+        *self.flushes_stalled.lock()
+    }
+
+    pub fn property(&self, space: Space, name: &properties::PropName) -> Option<u64> {
+        let family = self.family(Family::Space(space));
+        self.rocks.property_int_value_cf(family, name).ok()?
     }
 
     pub fn family(&self, family: Family) -> &ColumnFamily {

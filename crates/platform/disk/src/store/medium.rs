@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::{fs, io, thread};
 
 use base::GroupId;
-use rocksdb::LiveFile;
-use storage::{Account, Damage, DiskError, DiskSpace, Medium, Space};
+use rocksdb::{LiveFile, properties};
+use storage::{Account, Compactions, Damage, DiskError, DiskSpace, Medium, Space};
 
 use super::backlog::Backlog;
 use super::database::Database;
@@ -56,6 +56,27 @@ impl StoreFolder {
 }
 
 impl Medium for StoreFolder {
+    fn compactions(&self) -> Compactions {
+        let of_spaces = |name: &properties::PropName| {
+            Space::ALL.map(|it| self.database.property(it, name).unwrap_or(0))
+        };
+        let signs = [
+            properties::COMPACTION_PENDING,
+            properties::NUM_RUNNING_COMPACTIONS,
+        ];
+        let (debts, fresh_files) = (
+            properties::ESTIMATE_PENDING_COMPACTION_BYTES,
+            properties::num_files_at_level(0),
+        );
+        Compactions {
+            is_behind: signs.into_iter().flat_map(of_spaces).any(|it| it > 0),
+            debt_bytes: of_spaces(debts).iter().sum(),
+            fresh_files: of_spaces(&fresh_files).into_iter().fold(0, u64::max),
+            flushes_stalled: self.database.flushes_stalled(),
+            writes_stalled: self.backlog.pressure.stalled(),
+        }
+    }
+
     fn account(&self) -> &Account {
         &self.account
     }

@@ -44,7 +44,8 @@ use base::{GroupId, HashMap, LocalFuture, Timestamp};
 use bytes::Bytes;
 use rocksdb::ReadOptions;
 use storage::{
-    Account, Batch, CompactionFilter, DiskError, SharedStore, Space, Store, Stretch, View, Visitor,
+    Account, Batch, CompactionFilter, DiskError, ReadJob, SharedStore, Space, Store, Stretch, View,
+    Visitor,
 };
 
 use self::backlog::{Backlog, Layers, Recent, SharedRecent};
@@ -218,6 +219,43 @@ impl Store for RocksStore {
         }
         drop(no_flush);
         backlog.pressure.wait_for_room()
+    }
+
+    fn read_in_memory(
+        &self,
+        group: GroupId,
+        key: &[u8],
+        found: &mut dyn FnMut(Option<&[u8]>),
+    ) -> Result<bool, DiskError> {
+        if let Some(value) = self.recent(group).lock().stacks[Space::Latest as usize].find(key) {
+            found(value);
+            return Ok(true);
+        }
+        let key = Prefix::Space(group, Space::Latest).join(key);
+        let cached = self.shared.database.get_cached(&key)?;
+        Ok(cached.map(|value| found(value.as_deref())).is_some())
+    }
+
+    fn read_elsewhere(&self, keys: Vec<(GroupId, Vec<u8>)>) -> ReadJob {
+        let recents = Vec::from_iter(keys.iter().map(|(group, _)| self.recent(*group)));
+        let database = self.shared.database.clone();
+        Box::new(move || {
+            // The runs come first, since one leaves only once RocksDB shows it.
+            let (mut values, mut places, mut filed) = (Vec::new(), Vec::new(), Vec::new());
+            for (place, ((group, key), recent)) in keys.iter().zip(recents).enumerate() {
+                let recent = recent.lock();
+                let value = recent.stacks[Space::Latest as usize].find(key);
+                values.push(value.flatten().map(Bytes::copy_from_slice));
+                if value.is_none() {
+                    places.push(place);
+                    filed.push(Prefix::Space(*group, Space::Latest).join(key));
+                }
+            }
+            for (place, value) in places.into_iter().zip(database.get_all(&filed)?) {
+                values[place] = value;
+            }
+            Ok(values)
+        })
     }
 
     fn has_room(&self) -> bool {

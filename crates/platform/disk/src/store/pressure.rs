@@ -2,6 +2,7 @@
 
 use std::mem;
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use storage::DiskError;
@@ -38,6 +39,9 @@ struct State {
     retired: Vec<(Weak<Run>, usize)>,
     retired_bytes: usize,
     failure: Option<DiskError>,
+    /// Since when writers have been asked to pause, and for how long they were before that.
+    stalled_since: Option<Instant>,
+    stalled: Duration,
 }
 
 fn draw_early_bytes(flush_bytes: usize) -> usize {
@@ -72,6 +76,7 @@ impl Pressure {
     pub fn note_write(&self, added: Size) -> bool {
         let mut state = self.state.lock();
         state.recent = state.recent.plus(added);
+        self.time_stall(&mut state);
         let room = (self.flush_bytes - state.early_bytes).saturating_sub(state.retired_bytes / 2);
         let is_due = state.recent.bytes >= room.max(self.flush_bytes / MAX_HASTE);
         is_due && !mem::replace(&mut state.is_flush_asked, true)
@@ -86,6 +91,7 @@ impl Pressure {
     pub fn note_merge(&self, old: Size, new: Size) {
         let mut state = self.state.lock();
         state.recent = state.recent.plus(new).minus(old);
+        self.time_stall(&mut state);
     }
 
     pub fn retire(&self, runs: impl IntoIterator<Item = Arc<Run>>) {
@@ -108,7 +114,25 @@ impl Pressure {
     pub fn end_flush(&self, outcome: Result<(), DiskError>) {
         let mut state = self.state.lock();
         (state.flushing, state.failure) = (None, outcome.err());
+        self.time_stall(&mut state);
         self.flush_ended.notify_all();
+    }
+
+    fn time_stall(&self, state: &mut State) {
+        if self.is_behind(state, FLUSHES_TO_PAUSE) {
+            state.stalled_since.get_or_insert_with(Instant::now);
+        } else if let Some(since) = state.stalled_since.take() {
+            state.stalled += since.elapsed();
+        }
+    }
+
+    /// For how long, in all, writers have been asked to pause.
+    pub fn stalled(&self) -> Duration {
+        let state = self.state.lock();
+        state.stalled
+            + state
+                .stalled_since
+                .map_or(Duration::ZERO, |it| it.elapsed())
     }
 
     /// What has gathered, and all of any flush that is under way.
@@ -192,5 +216,7 @@ mod tests {
         assert!(!pressure.has_room());
         pressure.end_flush(Ok(()));
         assert!(pressure.has_room());
+        let stalled = pressure.stalled();
+        assert!(stalled > Duration::ZERO && pressure.stalled() == stalled);
     }
 }

@@ -11,6 +11,7 @@ mod bounds;
 pub mod continuity;
 mod ended;
 mod escrow_applier;
+mod fetch;
 mod handover;
 mod hot_keys;
 mod lease;

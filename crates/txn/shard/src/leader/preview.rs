@@ -48,6 +48,12 @@ impl ReleaseWatcher for Watch {
 }
 
 impl Preview {
+    /// How many of the request's first rows it can tell of.
+    pub fn rows(&self) -> usize {
+        let holds = self.watch.as_ref().is_some_and(|it| !it.is_stale.get());
+        if holds { self.latest.len() } else { 0 }
+    }
+
     /// The newest version of the row at this place in the request, if the preview can tell.
     pub fn take(&mut self, place: usize) -> Option<Option<Version>> {
         let watch = self.watch.as_ref().filter(|watch| !watch.is_stale.get())?;

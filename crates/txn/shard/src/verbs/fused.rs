@@ -22,6 +22,7 @@ pub async fn fused(
         is_batch,
     }: Fused,
 ) -> Result<(Vec<Written>, Preparing), Refusal> {
+    leader.fetch_for(txn, &changes).await?;
     // A lone one's backdated locks would be refused once an elder had committed.
     if is_batch || backdated.is_none() {
         let patience = if is_batch {

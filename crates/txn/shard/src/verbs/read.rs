@@ -14,6 +14,7 @@ use crate::mvcc::visibility::Visibility;
 pub async fn read(leader: Rc<Leader>, Read { caller, keys }: Read) -> Result<Vec<Found>, Refusal> {
     let wide_rows = &leader.node.wide_rows;
     wide_rows.await_turn(&leader.node.host, &keys).await;
+    leader.fetch(&keys).await;
     leader.admit(caller).await?;
     let visibility = leader.visibility(caller);
     let (mut page, mut bytes) = (Vec::with_capacity(keys.len()), 0);
@@ -41,6 +42,7 @@ pub async fn read_newest(
 ) -> Result<Option<Newest>, Refusal> {
     let wide_rows = &leader.node.wide_rows;
     (wide_rows.await_turn(&leader.node.host, std::slice::from_ref(&key))).await;
+    leader.fetch([&key]).await;
     leader.admit(caller).await?;
     let latest = leader.latest_stored(&key);
     let find_at = |snapshot| {

@@ -230,6 +230,26 @@ impl<'a> Writer<'a> {
         or(overtaken, changing).await
     }
 
+    /// At the first of each turn's rows, brings those of `rest` that are not `previewed` into memory.
+    async fn fetch_ahead(
+        &self,
+        place: usize,
+        rest: &[(Key, Change)],
+        previewed: usize,
+    ) -> Result<(), Refusal> {
+        // A fused write has had its first rows fetched already.
+        let is_fetched = place == 0 && self.if_locked == IfLocked::Refuse;
+        if is_fetched || !place.is_multiple_of(ROWS_IN_A_TURN) {
+            return Ok(());
+        }
+        let keys = rest.iter().take(ROWS_IN_A_TURN).map(|(key, _)| key);
+        (self
+            .leader
+            .fetch(keys.skip(previewed.saturating_sub(place))))
+        .await;
+        self.participant.check_writing()
+    }
+
     async fn change_rows(&self, changes: Vec<(Key, Change)>) -> Result<(), Refusal> {
         let (leader, participant) = (self.leader, self.participant);
         let seen = self.caller.snapshot.max(participant.txn.start());
@@ -244,14 +264,13 @@ impl<'a> Writer<'a> {
             // An earlier leader may have stopped between a change and the spill that it called for.
             make_room().await?;
         }
-        let changes = if self.only_reports {
-            Vec::new()
-        } else {
-            changes
-        };
-        let (mut echoed_bytes, count) =
-            (participant.state().last_write.echoed_bytes(), changes.len());
-        for (place, (key, change)) in changes.into_iter().enumerate().skip(done) {
+        let count = if self.only_reports { 0 } else { changes.len() };
+        let mut echoed_bytes = participant.state().last_write.echoed_bytes();
+        let mut changes = changes.into_iter();
+        changes.by_ref().take(done).for_each(drop);
+        for place in done..count {
+            (self.fetch_ahead(place, changes.as_slice(), preview.rows())).await?;
+            let (key, change) = changes.next().expect("they have been counted");
             if echoed_bytes >= leader.node.settings.page_bytes {
                 base::rare!("shard: a write ends early, with a full reply");
                 // A fused write goes on to prepare, so it must make all of its changes or none.

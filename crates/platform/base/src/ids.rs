@@ -81,6 +81,16 @@ impl TableId {
     pub const RESTORE: Self = Self(30);
     pub const COUNTER_EXTENTS: Self = Self(31);
     pub const NOTIFICATIONS: Self = Self(35);
+    pub const TEMPORARY_LEASES: Self = Self(40);
+    pub const TEMPORARY_STORAGE: Self = Self(41);
+    /// Temporary tables, and their indexes and sequences, are stored from here on.
+    pub const FIRST_TEMPORARY: Self = Self(1 << 32);
+
+    /// Whether its rows matter only to some session, and only until that ends.
+    pub fn is_temporary(self) -> bool {
+        self >= Self::FIRST_TEMPORARY
+            || matches!(self, Self::TEMPORARY_LEASES | Self::TEMPORARY_STORAGE)
+    }
 }
 
 impl GroupId {

@@ -52,6 +52,7 @@ pub(crate) fn defined(
             salt: [0; 16],
             vintage: types::Vintage::New,
             first_free,
+            first_temporary_storage: base::TableId::FIRST_TEMPORARY,
             accept_setting: &|_, _| unreachable!(),
         };
         names.catalog = define(Step::Run(&definition.command), circumstances)?.catalog;

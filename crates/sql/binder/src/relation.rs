@@ -83,6 +83,12 @@ impl Schema {
 }
 
 pub fn relation(name: &QualifiedName, resolver: &Resolver) -> Bound<Named> {
+    if name.schema.is_none()
+        && let first @ Some(_) = resolver.path().implicit_temporary()
+        && let Some(temporary) = resolver.relation_named(first, &name.name)
+    {
+        return Named::of(temporary);
+    }
     let path = resolver.path().names().iter().map(String::as_str);
     relation_on(path, name, resolver)
 }

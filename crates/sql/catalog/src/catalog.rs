@@ -184,6 +184,17 @@ impl Catalog {
         self.objects.values()
     }
 
+    /// The temporary schema, and all that is in it.
+    pub fn temporary_objects(&self) -> impl Iterator<Item = &Object> {
+        self.objects.range(Oid::TEMPORARY_SCHEMA..).map(|it| it.1)
+    }
+
+    /// Whether any of its objects, or any part of one, has one of `oids`.
+    pub fn uses_any(&self, oids: std::ops::Range<Oid>) -> bool {
+        self.objects.range(oids.clone()).next().is_some()
+            || self.holders.range(oids).next().is_some()
+    }
+
     /// One of the database's or the cluster's.
     pub fn object(&self, oid: Oid) -> Option<Object> {
         let database = || self.cluster.database(oid).cloned().map(Object::Database);
@@ -366,7 +377,10 @@ impl Catalog {
     }
 
     pub fn schema_named(&self, name: &str) -> Option<&Rc<Schema>> {
-        self.schema(*self.schemas.get(name)?)
+        match name {
+            crate::PG_TEMP => self.schema(Oid::TEMPORARY_SCHEMA),
+            _ => self.schema(*self.schemas.get(name)?),
+        }
     }
 
     pub fn extension_named(&self, name: &str) -> Option<&Rc<Extension>> {

@@ -68,7 +68,7 @@ impl Catalog {
     /// The same catalog, but that every role may use every schema.
     pub fn with_open_schemas(&self) -> Self {
         let mut open = self.clone();
-        for schema in self.schemas() {
+        for schema in self.schemas().filter(|it| !it.oid.is_temporary()) {
             let usage = Grant::new(Role::PUBLIC, schema.owner, Privileges::USAGE);
             let acl = Some(Acl::from_iter([usage]));
             open.put(

@@ -39,6 +39,7 @@ mod routine;
 mod saslprep;
 mod sequence;
 mod table;
+mod temporary;
 mod trigger;
 mod truncation;
 mod typing;
@@ -72,6 +73,7 @@ pub use routine::{
 };
 pub use sequence::{Owner, Sequence};
 pub use table::{AdmittedRow, Gate, Persistence, Table, TableKind, Version};
+pub use temporary::{OnCommit, PG_TEMP};
 pub use trigger::{Firing, Trigger, TriggerEvent, TriggerLevel, TriggerTiming};
 pub use truncation::{Emptied, Reached};
 pub use typing::{FullType, Guards};

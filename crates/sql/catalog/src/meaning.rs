@@ -98,6 +98,8 @@ impl Catalog {
     /// who reads it. That holds too if it is in neither catalog, as a transaction's own new table is not.
     pub fn keeps_meaning(&self, earlier: Option<&Meaning>, oid: Oid) -> bool {
         let (then, now) = match (earlier, self.object(oid)) {
+            // Nobody else can have changed it.
+            _ if oid.is_temporary() => return true,
             (Some(then), Some(now)) => (then, now),
             (then, now) => return then.is_none() && now.is_none(),
         };
@@ -139,7 +141,7 @@ impl Catalog {
     fn overloads_of(&self, routine: &crate::Routine, path: &SearchPath) -> usize {
         let is_on_path = |oid| {
             self.schema(oid)
-                .is_some_and(|it| path.names().contains(&it.name))
+                .is_some_and(|it| !it.oid.is_temporary() && path.names().contains(&it.name))
         };
         let all = self.routines_named(&routine.name);
         all.filter(|it| it.schema == routine.schema || is_on_path(it.schema))
@@ -154,7 +156,8 @@ impl Catalog {
     fn hider_of(&self, object: &Object, path: &SearchPath) -> Option<Oid> {
         let (own, names) = (self.schema_name_of(object)?, path.names());
         let ahead = &names[..names.iter().position(|it| it == own)?];
-        let mut schemas = ahead.iter().filter_map(|it| self.schema_named(it));
+        let schemas = ahead.iter().filter_map(|it| self.schema_named(it));
+        let mut schemas = schemas.filter(|it| !it.oid.is_temporary());
         schemas.find_map(|schema| match object {
             Object::UserType(it) => Some(self.type_in(schema.oid, &it.name)?.oid()),
             _ => Some(self.relation_in(schema.oid, object.name())?.oid()),

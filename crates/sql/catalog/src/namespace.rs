@@ -33,11 +33,11 @@ impl Namespace {
         types::SqlError::unless_upgraded(self.cluster_version, version, feature)
     }
 
-    /// Those of the path's schemas that exist and may be used. New objects go in the first.
+    /// Those of the path's schemas that exist and may be used, but for the temporary one.
     pub fn schemas(&self) -> impl Iterator<Item = &Rc<Schema>> {
         let names = self.path.names().iter();
         let found = names.filter_map(|name| self.catalog.schema_named(name));
-        found.filter(|schema| self.may_search(schema))
+        found.filter(|schema| !schema.oid.is_temporary() && self.may_search(schema))
     }
 
     /// Whether names are looked for in `schema`. A snapshot that is older than the role cannot say,
@@ -95,7 +95,11 @@ impl Namespace {
     fn find<T>(&self, schema: Option<&str>, look_in: impl Fn(Oid) -> Option<T>) -> Option<T> {
         match schema {
             Some(schema) => look_in(self.catalog.schema_named(schema)?.oid),
-            None => self.schemas().find_map(|schema| look_in(schema.oid)),
+            None => (self.path.implicit_temporary().into_iter())
+                .chain(self.path.names().iter().map(String::as_str))
+                .filter_map(|name| self.catalog.schema_named(name))
+                .filter(|schema| self.may_search(schema))
+                .find_map(|schema| look_in(schema.oid)),
         }
     }
 }

@@ -162,13 +162,16 @@ impl Needs {
         }
         let uses = Vec::from_iter(&self.uses);
         for alike in uses.chunk_by(|a, b| a.via == b.via) {
-            let view = alike[0].via.and_then(|oid| catalog.view(oid));
+            let as_bound =
+                |oid: Oid| (self.views.iter()).find(|it| it.oid == oid && oid.is_temporary());
+            let view = (alike[0].via).and_then(|oid| catalog.view(oid).or_else(|| as_bound(oid)));
             let rights = catalog.rights(view.map_or(role, |view| view.owner));
             for need in alike {
                 match need.what {
                     Use::Object(oid, privilege, extent) => match catalog.object(oid) {
                         Some(object) => rights.require(privilege, &object, extent)?,
-                        None if rights.is_superuser() => {}
+                        // Only its own session can have dropped a temporary one, after it was judged.
+                        None if rights.is_superuser() || oid.is_temporary() => {}
                         None if (rights.implied(Securable::Table) | Privileges::USAGE)
                             .contains(privilege) => {}
                         None => return Err(denied("permission denied for a dropped relation")),
@@ -189,6 +192,7 @@ impl Needs {
     /// privilege on a view that has been narrowed must not open up what the view used to show.
     pub fn are_current(&self, catalog: &Catalog) -> bool {
         let exists = |need: &Need| match need.what {
+            Use::Object(oid, ..) if oid.is_temporary() => true,
             Use::Object(oid, _, Extent::Column(number)) if let Some(table) = catalog.table(oid) => {
                 let is_system_column = number < 0;
                 is_system_column || table.visible_columns().any(|(_, it)| it.number == number)
@@ -199,7 +203,8 @@ impl Needs {
         };
         let is_same = |then: &Rc<View>| {
             let now = catalog.view(then.oid);
-            now.is_some_and(|now| now.query == then.query && now.sources == then.sources)
+            then.oid.is_temporary()
+                || now.is_some_and(|now| now.query == then.query && now.sources == then.sources)
         };
         self.uses.iter().all(exists) && self.views.iter().all(is_same)
     }

@@ -47,6 +47,9 @@ pub struct Table {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub triggers: Vec<crate::Trigger>,
     pub persistence: Persistence,
+    /// Only a temporary table has any but the default, so it is never stored.
+    #[serde(skip)]
+    pub on_commit: crate::OnCommit,
     #[serde(default, skip_serializing_if = "crate::ReplicaIdentity::is_default")]
     pub replica_identity: crate::ReplicaIdentity,
     /// The storage that its last TRUNCATE gave it. By this a change feed tells one from a rewrite.
@@ -95,6 +98,8 @@ pub enum TableKind {
     Unlogged,
     /// It stores no rows of its own: its partitions do.
     Partitioned(Persistence),
+    /// Only one session sees it, and its rows go with that. It may be partitioned too.
+    Temporary,
 }
 
 /// Holds a table's writers back while a transaction changes its definition. A second one, under
@@ -114,6 +119,7 @@ pub struct Gate {
 impl Table {
     pub fn kind(&self) -> TableKind {
         match (&self.partitioning, self.persistence) {
+            _ if self.schema.is_temporary() => TableKind::Temporary,
             (Some(_), persistence) => TableKind::Partitioned(persistence),
             (None, Persistence::Permanent) => TableKind::Permanent,
             (None, Persistence::Unlogged) => TableKind::Unlogged,
@@ -140,6 +146,7 @@ impl Table {
             constraints: Vec::new(),
             triggers: Vec::new(),
             persistence: Persistence::Permanent,
+            on_commit: crate::OnCommit::PreserveRows,
             replica_identity: crate::ReplicaIdentity::Default,
             emptied_into: None,
             is_renewed: false,

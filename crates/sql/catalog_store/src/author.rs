@@ -16,8 +16,9 @@ use failure::Failure;
 use types::SqlError;
 use types::time::Zone;
 
+use super::draft::overlay;
 use super::gate::{Barred, Kind, Leftover};
-use super::oids::Oids;
+use super::oids::Numbers;
 use super::premises::Occasion;
 use super::stored::{self, Entry};
 use super::{Catalogs, Draft, Sponsor, build};
@@ -49,16 +50,27 @@ pub struct Request<'a> {
 impl Request<'_> {
     /// Whether it would now build an index whose routines are allowed to fail.
     pub fn may_leave_unreadable(&self, names: &Namespace) -> bool {
+        let trial = self.define(names, &[], Default::default(), Numbers::TRIAL);
+        trial.is_ok_and(|it| it.work.iter().any(|it| matches!(it, Work::Rebuild { .. })))
+    }
+
+    pub(super) fn define(
+        &self,
+        names: &Namespace,
+        other_databases: &[Rc<Catalog>],
+        salt: [u8; 16],
+        first: Numbers,
+    ) -> Result<Alteration, SqlError> {
         let circumstances = Circumstances {
             names,
-            other_databases: &[],
-            salt: Default::default(),
+            other_databases,
+            salt,
             vintage: self.vintage,
-            first_free: Oids::TRIAL,
+            first_free: first.oid,
+            first_temporary_storage: first.temporary_storage,
             accept_setting: self.accept_setting,
         };
-        let work = define(self.step, circumstances).map_or(Vec::new(), |it| it.work);
-        work.iter().any(|it| matches!(it, Work::Rebuild { .. }))
+        define(self.step, circumstances)
     }
 
     /// For `DROP DATABASE`, `catalog` is not of the session's own database, which may have gone.
@@ -67,7 +79,7 @@ impl Request<'_> {
         self.actor.check_in(self.connected_to, catalog)
     }
 
-    fn names_in(&self, catalog: Rc<Catalog>) -> Namespace {
+    pub(super) fn names_in(&self, catalog: Rc<Catalog>) -> Namespace {
         Namespace {
             catalog,
             path: self.path.clone(),
@@ -137,18 +149,8 @@ impl<'a> Author<'a> {
             // It may have waited for a lock since its statement was allowed to begin.
             request.check_session(&names.catalog)?;
             let other_databases = self.catalogs.others(request.step, &names.catalog).await?;
-            let define_from = |first_free| {
-                let circumstances = Circumstances {
-                    names: &names,
-                    other_databases: &other_databases,
-                    salt,
-                    vintage: request.vintage,
-                    first_free,
-                    accept_setting: request.accept_setting,
-                };
-                define(request.step, circumstances)
-            };
-            let mut alteration = define_from(Oids::TRIAL)?;
+            let define_from = |first| request.define(&names, &other_databases, salt, first);
+            let mut alteration = define_from(Numbers::TRIAL)?;
             if alteration.revokes {
                 // Even if it then finds that whoever it has waited for has done the same.
                 self.draft.borrow_mut().own_mut().has_revoked = true;
@@ -161,10 +163,12 @@ impl<'a> Author<'a> {
             if (self.hold(&names.catalog, &alteration.claims, if_held)).await? {
                 continue;
             }
-            if let count @ 1.. = alteration.next_free.0 - Oids::TRIAL.0 {
-                let first_free = catalogs.oids.take(count, epoch, &catalogs.coordinator);
-                alteration = define_from(first_free.await?)?;
+            if request.cluster_version >= base::ClusterVersion::V8 {
+                let holder = draft.temporaries.holder();
+                (catalogs.spare_temporary(&names.catalog, &alteration, holder)).await?;
             }
+            let alteration =
+                (catalogs.number(alteration, &names.catalog, epoch, define_from)).await?;
             if !alteration.changed.is_empty() || !alteration.gated.is_empty() {
                 (self.draft.borrow()).check(&committed, Occasion::Advance)?;
             }
@@ -384,6 +388,45 @@ impl<'a> Author<'a> {
     }
 
     pub async fn store(&mut self, settled: &Settled) -> Result<(), Failure> {
+        let (before, alteration) = (&settled.before, &settled.alteration);
+        let (after, changed) = (&alteration.catalog, &alteration.changed);
+        if changed.is_empty() {
+            return Ok(());
+        }
+        let mut draft = self.draft.borrow().clone();
+        (changed.iter()).for_each(|it| draft.premises.note_own_version(*it));
+        // A default that its work has called may have made temporary objects, which `after` lacks.
+        let outcome = match draft.has_temporary() {
+            true => {
+                let schema = after.schema(Oid::TEMPORARY_SCHEMA).map(|it| &it.oid);
+                let own = changed
+                    .iter()
+                    .chain(schema)
+                    .map(|it| (*it, after.object(*it)));
+                overlay(&draft.over(&settled.committed), &BTreeMap::from_iter(own))
+            }
+            false => after.clone(),
+        };
+        (draft.temporaries).adopt(&outcome, changed, self.catalogs.memory.charge())?;
+        for new in changed.iter().filter_map(|it| after.sequence(*it)) {
+            if before.sequence(new.oid).is_none_or(|old| old.id != new.id) {
+                let counter = Leftover::new(self.catalogs, Kind::Counter(new.id));
+                draft.own_mut().leftovers.push_back(counter.into());
+            }
+        }
+        if changed.iter().any(|it| !it.is_temporary()) {
+            self.store_permanent(settled, &mut draft).await?;
+        }
+        (self.catalogs.rebase(self.database, &mut draft, self.txn)).await?;
+        self.draft.replace(draft);
+        Ok(())
+    }
+
+    async fn store_permanent(
+        &mut self,
+        settled: &Settled,
+        draft: &mut Draft,
+    ) -> Result<(), Failure> {
         let Settled {
             before,
             alteration,
@@ -392,14 +435,11 @@ impl<'a> Author<'a> {
             ..
         } = settled;
         let (database, after) = (self.database, &alteration.catalog);
-        if alteration.changed.is_empty() {
-            return Ok(());
-        }
         let start = Some(self.txn.id().start());
         let mut changes: Vec<_> = (alteration.discarded.iter().copied())
+            .filter(|id| !id.is_temporary())
             .map(|id| stored::table_tombstone(id, self.txn.catalog_epoch(), start))
             .collect();
-        let mut draft = self.draft.borrow().clone();
         draft.note_definition(*actor, settled.connected_to, committed, before, alteration);
         draft.note_built_indexes(before, alteration);
         let own = draft.own_mut();
@@ -407,7 +447,7 @@ impl<'a> Author<'a> {
         own.newer_rows.extend(settled.newer_rows.iter().copied());
         let is_charged = !alteration.only_removes && !before.rights(actor.current).is_superuser();
         let mut growth_bytes = 0;
-        for &oid in &alteration.changed {
+        for &oid in alteration.changed.iter().filter(|it| !it.is_temporary()) {
             let (old, new) = (before.object(oid), after.object(oid));
             let object = new.as_ref().or(old.as_ref()).expect("it has changed");
             let entry = Entry::of(database, object);
@@ -420,27 +460,16 @@ impl<'a> Author<'a> {
             growth_bytes += grown_bytes;
             changes.push((key, change));
             draft.own_mut().entries.insert(entry);
-            match &new {
-                Some(Object::Table(table)) => changes.extend(build::declared(before, table)),
-                Some(Object::Sequence(it))
-                    if before.sequence(oid).is_none_or(|old| old.id != it.id) =>
-                {
-                    let counter = Leftover::new(self.catalogs, Kind::Counter(it.id));
-                    draft.own_mut().leftovers.push_back(counter.into());
-                }
-                _ => {}
+            if let Some(Object::Table(table)) = &new {
+                changes.extend(build::declared(before, table));
             }
-            draft.premises.note_own_version(oid);
             draft.own_mut().objects.insert(oid, new);
         }
         if growth_bytes > 0 && !alteration.only_removes {
             (draft.own_mut().gain).check(committed, self.catalogs.max_weight_bytes)?;
             draft.check_shares(committed, self.catalogs.max_weight_bytes)?;
         }
-        self.write(changes).await?;
-        self.catalogs.rebase(database, &mut draft, self.txn).await?;
-        self.draft.replace(draft);
-        Ok(())
+        self.write(changes).await
     }
 
     async fn write(&mut self, changes: Vec<(Key, Change)>) -> Result<(), Failure> {
@@ -484,13 +513,13 @@ impl Catalogs {
         sponsor: &Sponsor,
     ) -> Result<Settled, Failure> {
         sponsor.shield.lower();
-        let (mut txn, draft) = (self.begin_for(sponsor).await?, RefCell::default());
+        let (mut txn, draft) = (self.begin_for(sponsor).await?, RefCell::new(Draft::new()));
         let mut author = Author::new(self, database, &draft, &mut txn);
         let settled = author.settle(request).await?;
         assert!(settled.alteration.work.is_empty(), "it involves no rows");
         author.store(&settled).await?;
         sponsor.shield.raise();
-        let committed = self.commit(database, draft.take(), txn).await?;
+        let committed = self.commit(database, draft.into_inner(), txn).await?;
         sponsor.last_commit.update(|last| committed.or(last));
         Ok(settled)
     }

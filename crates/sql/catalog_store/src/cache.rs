@@ -42,6 +42,9 @@ pub struct Catalogs {
     pub(super) coordinator: Coordinator,
     pub(super) placement: placement::Client,
     pub(super) oids: Rc<Oids>,
+    /// How many more sweeps of temporary storage this thread owes.
+    pub(super) sweeps_due: Rc<Cell<u8>>,
+    pub(super) memory: Memory,
     /// That of the built-in databases.
     first_locale: Locale,
     interpreter: catalog::Interpreter,
@@ -100,6 +103,8 @@ impl Catalogs {
             coordinator: coordinator.clone(),
             placement: placement.clone(),
             oids: Rc::default(),
+            sweeps_due: Rc::default(),
+            memory: limits.memory.clone(),
             first_locale,
             interpreter,
             batch_rows: limits.batch_rows,
@@ -114,6 +119,7 @@ impl Catalogs {
         if placement.map().cluster_version() < base::ClusterVersion::V8 {
             host.spawn(catalogs.clone().adopt_older_slots());
         }
+        host.spawn(catalogs.clone().sweep_temporary_storage());
         // The coordinator must not own what owns it.
         let consulted = Rc::new(catalogs.clone());
         coordinator.consult(Rc::<Self>::downgrade(&consulted));

@@ -14,11 +14,14 @@ use super::gate::Leftover;
 use super::logging::Logging;
 use super::premises::Premises;
 use super::stored::Entry;
+use super::temporary::Temporaries;
 use super::weight::Gain;
 use super::{Catalogs, snapshot_epoch};
 
 /// Cheap to clone, as a savepoint must. Dropping it tidies up after a rollback.
-#[derive(Clone, Default)]
+///
+/// It has no `Default`, since to `take` a session's would lose its temporary objects: see [`end`](Self::end).
+#[derive(Clone)]
 pub struct Draft {
     pub(super) premises: Premises,
     /// Until it has, it can move to a later snapshot without anyone being the wiser.
@@ -28,6 +31,7 @@ pub struct Draft {
     pub(super) logging: Logging,
     /// One for each epoch in which it has opened a cursor, or written a wide table.
     pub(super) keepers: Vec<super::outdated::Keeper>,
+    pub(super) temporaries: Temporaries,
 }
 
 #[derive(Clone, Default)]
@@ -89,15 +93,37 @@ impl Own {
 }
 
 impl Draft {
+    #[expect(
+        clippy::new_without_default,
+        reason = "a session's must never be taken"
+    )]
+    pub fn new() -> Self {
+        Self {
+            premises: Premises::default(),
+            has_read: false,
+            own: None,
+            logging: Logging::default(),
+            keepers: Vec::new(),
+            temporaries: Temporaries::default(),
+        }
+    }
+
+    /// Makes it that of the session's next transaction.
+    pub fn end(&mut self) {
+        self.temporaries = std::mem::replace(self, Self::new()).temporaries.into_next();
+    }
+
     pub fn go_back_to(&mut self, saved: &Self) {
         // What has been read cannot be unread.
         let Self {
             premises,
             own,
             logging,
+            temporaries,
             has_read: _,
             keepers: _,
         } = saved;
+        self.temporaries.go_back_to(temporaries);
         self.premises.go_back_to(premises);
         self.own.clone_from(own);
         self.logging.clone_from(logging);
@@ -114,6 +140,12 @@ impl Draft {
     }
 
     pub(super) fn holds(&self, claim: &Claim, hold: Hold) -> bool {
+        // Nobody else can see a temporary object, or take a name in its schema.
+        if let Claim::Object(oid) | Claim::Name(Some(oid), _) = claim
+            && oid.is_temporary()
+        {
+            return true;
+        }
         let held = self.own.as_ref().and_then(|own| own.held.get(claim));
         held.is_some_and(|held| *held >= hold)
     }
@@ -127,16 +159,19 @@ impl Draft {
     }
 
     pub fn has_changed(&self, oid: Oid) -> bool {
-        (self.own.as_ref()).is_some_and(|own| own.objects.contains_key(&oid))
+        oid.is_temporary() || (self.own.as_ref()).is_some_and(|own| own.objects.contains_key(&oid))
     }
 
     pub fn relations_read(&self) -> impl Iterator<Item = Oid> {
         self.premises.read()
     }
 
-    /// `committed`, with its own changes.
+    /// `committed`, with its own changes and its session's temporary objects.
     pub fn over(&self, committed: &Rc<Catalog>) -> Rc<Catalog> {
-        overlay(committed, self.own.iter().flat_map(|own| &own.objects))
+        (self.temporaries).over(overlay(
+            committed,
+            self.own.iter().flat_map(|own| &own.objects),
+        ))
     }
 
     /// The same, to bind names in. Its changes fit the others' only while `txn` has its locks.

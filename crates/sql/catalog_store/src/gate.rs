@@ -79,6 +79,7 @@ impl Drop for Leftover {
         self.catalogs.host.spawn(async move {
             let _left_if_not = match kind {
                 Kind::Gate(entry, gate) => catalogs.remove_gate(entry, gate, None).await,
+                Kind::Counter(id) if id.is_temporary() => catalogs.discard_apart(id).await,
                 Kind::Counter(storage) => {
                     let table_tombstone = stored::table_tombstone(
                         storage,

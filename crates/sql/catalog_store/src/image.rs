@@ -40,6 +40,8 @@ impl Image {
         TableId::RESTORE,
         TableId::COUNTER_EXTENTS,
         TableId::NOTIFICATIONS,
+        TableId::TEMPORARY_LEASES,
+        TableId::TEMPORARY_STORAGE,
     ];
 
     pub fn includes(table: TableId) -> bool {
@@ -179,6 +181,7 @@ fn has_rows_to_back_up(object: &Object) -> bool {
     match object {
         Object::Table(table) => match table.kind() {
             TableKind::Permanent | TableKind::Unlogged | TableKind::Partitioned(_) => true,
+            TableKind::Temporary => false,
         },
         other => !matches!(other, Object::Sequence(_)),
     }

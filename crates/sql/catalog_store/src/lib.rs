@@ -43,6 +43,7 @@ mod rows;
 mod seen_publications;
 mod sponsor;
 mod stored;
+mod temporary;
 mod weight;
 
 use coordinator::{CatalogEpoch, Txn};
@@ -63,6 +64,7 @@ pub use premises::{Intent, Occasion, Preparations, check_meaning};
 pub use reclaim::reclaim_dropped_storage;
 pub use rows::{TableRows, duplicate_in};
 pub use sponsor::{Shield, Sponsor};
+pub use temporary::uses_temporary;
 
 /// That of an imported snapshot is not known.
 fn snapshot_epoch(txn: &dyn Txn) -> Option<CatalogEpoch> {

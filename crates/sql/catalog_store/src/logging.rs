@@ -92,6 +92,10 @@ impl Draft {
 
     /// For a write that was planned under `catalog`.
     pub fn note_unlogged(&mut self, table: Oid, changes: KeyChanges, catalog: &Catalog) {
+        // No feed knows of a temporary table, so none can miss its rows.
+        if table.is_temporary() {
+            return;
+        }
         self.logging.note_unlogged(table, changes);
         if catalog.has_lost_publication || self.logging.has_definitions {
             self.logging.unannounced.note(table, changes);
@@ -100,7 +104,9 @@ impl Draft {
 
     /// For a rewrite of a table that no feed may give. The transaction fails if that changes before its commit.
     pub fn note_unlogged_rewrite(&mut self, table: Oid) {
-        self.logging.note_unlogged(table, KeyChanges::default());
+        if !table.is_temporary() {
+            self.logging.note_unlogged(table, KeyChanges::default());
+        }
     }
 
     /// The records that must come before its next definition.
@@ -167,7 +173,8 @@ impl Draft {
 
     /// Those that its log will lack after this alteration. It has none until they are first wanted.
     pub fn definitions_to_log(&mut self, settled: &Settled, is_wanted: bool) -> Vec<Oid> {
-        let mut due = Vec::from_iter(settled.alteration.changed.iter().copied());
+        let changed = settled.alteration.changed.iter().copied();
+        let mut due = Vec::from_iter(changed.filter(|it| !it.is_temporary()));
         if due.is_empty() {
             return due;
         }

@@ -23,6 +23,8 @@ pub struct Outlook {
     pub search_path: SearchPath,
     /// A literal may leave out its time zone.
     pub style: Arc<str>,
+    /// Temporary objects may hide permanent ones, so a session that has any shares no plan with one that has none.
+    pub has_temporary: bool,
 }
 
 /// The ways in which one statement has been planned lately.

@@ -30,8 +30,11 @@ pub async fn reclaim_dropped_storage(
     };
     let mut txn = coordinator.begin().await?;
     let reader = txn.reader().detached();
-    let note = |id| {
-        unused.insert(TableId(stored::oid(&id)?.0.into()));
+    let note = |id: Value| {
+        let id = id
+            .as_integer()
+            .ok_or_else(|| stored::damaged("a tombstone names no storage"))?;
+        unused.insert(TableId(id.cast_unsigned()));
         Ok(())
     };
     visit_column(&reader, TableId::TABLE_TOMBSTONES, 0, note).await?;

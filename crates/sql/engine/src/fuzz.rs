@@ -108,6 +108,7 @@ impl Workspace {
             salt: [0; 16],
             vintage: types::Vintage::New,
             first_free: self.first_free,
+            first_temporary_storage: base::TableId::FIRST_TEMPORARY,
             accept_setting: &accept_stored,
         };
         let alteration = define(Step::Run(&definition.command), circumstances)?;

@@ -8,7 +8,8 @@ use base::Timestamp;
 use catalog::{Catalog, Namespace, Oid};
 use catalog_store::{Draft, Intent, Outlook};
 use coordinator::Transaction;
-use parser::ast::{Access, IsolationLevel};
+use parser::ast::{Access, IsolationLevel, Statement};
+use planner::{Plan, Root};
 use types::time::{self, Style};
 use types::{SqlError, SqlState, Value};
 
@@ -92,6 +93,7 @@ impl SessionState {
             actor: self.variables.actor(),
             search_path: self.variables.search_path().into(),
             style: self.variables.style_name(),
+            has_temporary: self.draft.borrow().has_temporary(),
         }
     }
 
@@ -136,6 +138,30 @@ impl SessionState {
         }
         let message = format!("cannot execute {command} in a read-only transaction");
         Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message))
+    }
+
+    /// Refuses what a read-only transaction may not run. It may write temporary tables, so if there
+    /// are any, a write is judged [by its plan](Self::refuse_permanent_writes_if_read_only).
+    pub(crate) fn check_access_for(&self, statement: &Statement) -> Result<(), SqlError> {
+        use Statement::{CopyIn, Delete, Insert, Merge, Update};
+        let may_be_temporary = || {
+            matches!(
+                statement,
+                Insert(_) | Update(_) | Delete(_) | Merge(_) | CopyIn(_)
+            ) && self.draft.borrow().has_temporary()
+        };
+        match statement.writes() {
+            Some(name) if !may_be_temporary() => self.refuse_if_read_only(name),
+            _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn refuse_permanent_writes_if_read_only(&self, plan: &Plan) -> Result<(), SqlError> {
+        let writes = matches!(plan.root, Root::Write(_) | Root::Load(_));
+        match writes && plan.written.iter().any(|it| !it.oid.is_temporary()) {
+            true => self.refuse_if_read_only("a write to a permanent table"),
+            false => Ok(()),
+        }
     }
 
     /// How dates and times are read in the open block.

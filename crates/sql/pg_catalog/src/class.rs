@@ -85,7 +85,8 @@ impl<'a> Class<'a> {
             Self::Made(Sequence(sequence)) => sequence.id,
             Self::Made(View(_)) | Self::Composite(_) | Self::BuiltIn(_) => return None,
         };
-        id.0.try_into().ok().map(Oid)
+        // A temporary one is known by its low bits.
+        Some(Oid(id.0 as u32))
     }
 
     /// Its `relkind`.

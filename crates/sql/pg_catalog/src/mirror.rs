@@ -133,6 +133,12 @@ impl Mirror {
         if !path.contains(&PG_CATALOG) {
             path.insert(0, PG_CATALOG);
         }
+        if let Some(temporary) = self
+            .schema_named(catalog::PG_TEMP)
+            .filter(|it| !path.contains(it))
+        {
+            path.insert(0, temporary);
+        }
         path
     }
 

@@ -104,6 +104,7 @@ impl Plan {
 pub(crate) fn is_blind(write: &Write, writes: usize) -> bool {
     let each = write.blind_method.as_ref();
     match &write.method {
+        _ if !may_be_written_blind(&write.target.table) => false,
         // Alone, a query's rows are seldom few. Beside other writes, they are mostly those writes'.
         Method::Insert(insert) => {
             (matches!(insert.given, Given::Listed(_)) || writes > 1) && !write.looks_up_parents()
@@ -111,6 +112,16 @@ pub(crate) fn is_blind(write: &Write, writes: usize) -> bool {
         Method::Mutate(mutate) => write.may_mutate_blind(mutate),
         Method::Rewrite(_) => each.is_some(),
         Method::Merge(..) => false,
+    }
+}
+
+/// Whether a template or a speculation may write such a table.
+fn may_be_written_blind(table: &catalog::Table) -> bool {
+    use catalog::TableKind;
+    match table.kind() {
+        TableKind::Permanent | TableKind::Unlogged | TableKind::Partitioned(_) => true,
+        // Its session's lease must be checked against a snapshot.
+        TableKind::Temporary => false,
     }
 }
 

@@ -80,6 +80,10 @@ impl Plan {
                 _ => nodes.extend(operator.inputs()),
             }
         }
+        // Counts are kept for as long as the process lives.
+        let is_counted = |oid: &u32| !catalog::Oid(*oid).is_temporary();
+        scanned.retain(is_counted);
+        let written = written.filter(|it| is_counted(&it.0));
         Footprint { scanned, written }
     }
 }

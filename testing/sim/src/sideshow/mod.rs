@@ -22,6 +22,7 @@ mod postings;
 mod routines;
 mod savepoints;
 mod sizes;
+mod temporary_tables;
 mod tills;
 mod troupe;
 mod wages;
@@ -65,6 +66,7 @@ pub const BILLS: &[Bill] = &[
     tills::TILLS,
     moving_keys::MOVING_KEYS,
     notifications::NOTIFICATIONS,
+    temporary_tables::TEMPORARY_TABLES,
 ];
 
 /// How a sideshow is named and made.

@@ -62,6 +62,7 @@ mod stalls;
 mod stamps;
 mod tailored_plans;
 mod temporary_files;
+mod temporary_tables;
 mod timestamps;
 mod unstored;
 mod watches;

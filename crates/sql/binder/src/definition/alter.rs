@@ -154,14 +154,7 @@ impl Editor<'_> {
                 return self.defer_constraint(oid, name, *deferral);
             }
             Action::SetReplicaIdentity(it) => return self.set_replica_identity(&table, it),
-            Action::SetPersistence(persistence) => {
-                self.check_may_be_unlogged(&table, *persistence)?;
-                self.change_table(oid, |_, table| table.persistence = *persistence);
-                for sequence in self.sequences_of(oid) {
-                    self.set_persistence(sequence, *persistence);
-                }
-                return Ok(());
-            }
+            Action::SetPersistence(it) => return self.set_table_persistence(&table, *it),
             _ => {
                 return self.change_table(oid, |_, it| {
                     alter_options(Kind::Table, &mut it.options, action)
@@ -299,6 +292,26 @@ impl Editor<'_> {
         }
         self.check_relation_name(schema, name)?;
         self.check_type_name(schema, name)
+    }
+
+    fn set_table_persistence(
+        &mut self,
+        table: &catalog::Table,
+        persistence: Persistence,
+    ) -> Bound<()> {
+        if table.oid.is_temporary() {
+            let message = format!(
+                "cannot change logged status of table \"{}\" because it is temporary",
+                table.name
+            );
+            return refuse(SqlState::INVALID_TABLE_DEFINITION, message);
+        }
+        self.check_may_be_unlogged(table, persistence)?;
+        self.change_table(table.oid, |_, table| table.persistence = persistence);
+        for sequence in self.sequences_of(table.oid) {
+            self.set_persistence(sequence, persistence);
+        }
+        Ok(())
     }
 
     fn set_persistence(&mut self, sequence: Sequence, persistence: Persistence) {

@@ -50,6 +50,10 @@ pub struct Alteration {
     pub awaited_index: Option<Oid>,
     /// The first that it has not used.
     pub next_free: Oid,
+    /// The first temporary storage that it has not used.
+    pub next_temporary_storage: TableId,
+    /// Whether it has dropped anything with `CASCADE`, which reaches other sessions' temporary objects too.
+    pub cascades: bool,
     pub access_changes: Vec<AccessChange>,
     /// Whether its client will take a right to be gone. Another may have revoked that a moment ago.
     pub revokes: bool,
@@ -166,6 +170,8 @@ impl Editor<'_> {
             work,
             awaited_index: self.awaited_index,
             next_free: self.next_free,
+            next_temporary_storage: self.next_temporary_storage,
+            cascades: self.cascades,
             notices: self.notices,
             warnings: self.warnings,
         }

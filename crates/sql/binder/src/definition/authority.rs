@@ -101,7 +101,7 @@ impl<'a> Editor<'a> {
                 self.require_to_compute(table)?;
             }
             for relation in Relation::all_in(&object) {
-                if self.before().relation(relation.oid()).is_none() {
+                if self.before().relation(relation.oid()).is_none() && !object.is_temporary() {
                     self.require(Privileges::CREATE, relation.schema())?;
                 }
             }

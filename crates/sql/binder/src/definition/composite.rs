@@ -187,7 +187,7 @@ fn would_misread(
 }
 
 /// The composite types, and the arrays of those, whose values an object keeps or makes.
-fn row_types_in(object: &Object) -> Vec<FullType> {
+pub(super) fn row_types_in(object: &Object) -> Vec<FullType> {
     let mut found = Vec::new();
     let mut note =
         |ty: Type| found.extend(matches!(ty.scalar(), Type::Composite(_)).then_some((ty, None)));

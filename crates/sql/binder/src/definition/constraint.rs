@@ -102,7 +102,7 @@ impl Editor<'_> {
             personal_schemas: None,
             oid: self.new_oid(),
             name: String::new(),
-            id: self.new_storage(),
+            id: self.new_storage(table.schema),
             keys,
             included: included.collect::<Bound<_>>()?,
             predicate: None,

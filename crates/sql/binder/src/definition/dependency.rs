@@ -3,18 +3,19 @@
 use std::collections::BTreeSet;
 
 use catalog::{Catalog, Object, Oid, Relation, Rule, Source, Table, View};
+use serde::{Deserialize, Serialize};
 use types::{Expr, Type};
 
 use super::expression::columns_read;
 
 /// Something that can be dropped by itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Part {
     pub object: Oid,
     pub piece: Piece,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Piece {
     Whole,
     Column(usize),

@@ -65,6 +65,7 @@ impl Editor<'_> {
     }
 
     pub fn drop_parts(&mut self, targets: &[Part], behavior: Behavior) -> Bound<()> {
+        self.cascades |= behavior != Behavior::Restrict;
         let catalog = self.catalog();
         let mut dependents = BTreeMap::<Part, Vec<Dependency>>::new();
         for dependency in catalog.objects().flat_map(|it| dependencies(catalog, it)) {
@@ -111,7 +112,7 @@ impl Editor<'_> {
     }
 
     /// A whole sorts before its pieces, and so has gone by the time that they come.
-    fn remove_part(&mut self, Part { object, piece }: Part) -> Bound<()> {
+    pub(super) fn remove_part(&mut self, Part { object, piece }: Part) -> Bound<()> {
         if piece == Piece::Whole {
             self.remove(object);
         } else if self.catalog().table(object).is_some() {

@@ -21,6 +21,9 @@ pub struct Editor<'a> {
     /// As edited so far.
     pub names: Namespace,
     pub next_free: Oid,
+    pub next_temporary_storage: TableId,
+    /// Whether it has dropped anything with `CASCADE`.
+    pub cascades: bool,
     /// What it has put or removed, or set out to alter, even if that then stays as it was.
     pub touched: BTreeSet<Oid>,
     /// The names of what it would have changed or removed, had there been any such thing.
@@ -52,6 +55,8 @@ impl<'a> Editor<'a> {
             given,
             names: given.names.clone(),
             next_free: given.first_free,
+            next_temporary_storage: given.first_temporary_storage,
+            cascades: false,
             touched: BTreeSet::new(),
             sought: BTreeSet::new(),
             conversions: BTreeMap::new(),
@@ -82,8 +87,14 @@ impl<'a> Editor<'a> {
         oid
     }
 
-    pub fn new_storage(&mut self) -> TableId {
-        TableId(self.new_oid().0.into())
+    /// For something in `schema`.
+    pub fn new_storage(&mut self, schema: Oid) -> TableId {
+        if !schema.is_temporary() {
+            return TableId(self.new_oid().0.into());
+        }
+        let id = self.next_temporary_storage;
+        self.next_temporary_storage.0 += 1;
+        id
     }
 
     pub fn put(&mut self, object: impl Into<Object>) {
@@ -93,6 +104,9 @@ impl<'a> Editor<'a> {
         }
         base::effort::progress(effort_to_copy(&object));
         self.touched.insert(object.oid());
+        if object.is_temporary() && self.catalog().schema(Oid::TEMPORARY_SCHEMA).is_none() {
+            Rc::make_mut(&mut self.names.catalog).put(catalog::Schema::temporary().into());
+        }
         Rc::make_mut(&mut self.names.catalog).put(object);
     }
 
@@ -173,10 +187,10 @@ impl<'a> Editor<'a> {
 
     /// The schema in which something called `name` is to be made, which takes CREATE on it.
     pub fn home_of(&self, name: &QualifiedName) -> Bound<Oid> {
+        if self.is_to_be_temporary(name) {
+            return self.temporary_home();
+        }
         let schema = match (&name.schema, self.names.schemas().next()) {
-            (Some(schema), _) if schema == "pg_temp" => {
-                Err(SqlError::unsupported("the temporary schema"))
-            }
             (Some(schema), _) => self.schema_named(schema),
             (None, Some(first)) => Ok(first.oid),
             (None, None) => {

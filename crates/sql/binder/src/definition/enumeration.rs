@@ -61,8 +61,13 @@ impl Editor<'_> {
     pub fn add_label(&mut self, oid: Oid, name: &str, place: &LabelPlace) -> Bound<()> {
         let mut enumeration = self.user_type(oid);
         self.insert_label(&mut enumeration, name, place)?;
-        let labels = Arc::new(labels_of(&enumeration)?);
-        self.put(enumeration);
+        self.put(enumeration.clone());
+        self.relist_labels(&enumeration)
+    }
+
+    /// Brings every stored copy of an enum's list of labels up to date.
+    pub(super) fn relist_labels(&mut self, enumeration: &UserType) -> Bound<()> {
+        let labels = Arc::new(labels_of(enumeration)?);
         self.revise_expressions(|it| relist(it, &labels));
         Ok(())
     }
@@ -104,7 +109,7 @@ impl Editor<'_> {
                 let keeps_entries = old.state == IndexState::Ready
                     && index.without_guards() == old.without_guards();
                 if index != old && !keeps_entries {
-                    (index.id, index.state) = (self.new_storage(), IndexState::Ready);
+                    (index.id, index.state) = (self.new_storage(table.schema), IndexState::Ready);
                 }
             }
             self.put(revised);

@@ -31,7 +31,7 @@ impl Editor<'_> {
         let mut index = Index {
             oid: self.new_oid(),
             name: String::new(),
-            id: self.new_storage(),
+            id: self.new_storage(table.schema),
             keys,
             included,
             predicate: predicate.transpose()?,

@@ -39,6 +39,8 @@ mod routine;
 mod sequence;
 mod storage;
 mod table;
+mod temporary;
+mod temporary_objects;
 mod trigger;
 mod view;
 mod work;
@@ -54,6 +56,7 @@ pub use alteration::{Alteration, Claim, Hold, names_of};
 pub use dependency::depended_on;
 pub(crate) use expression::columns_read;
 pub(crate) use expression::quote_literal;
+pub use temporary_objects::{Ground, TemporaryObjects};
 pub use work::Work;
 
 use crate::Bound;
@@ -73,6 +76,8 @@ pub struct Circumstances<'a> {
     pub salt: [u8; 16],
     /// It may use this one and any that follow.
     pub first_free: Oid,
+    /// It may give a temporary object this storage, and any that follows.
+    pub first_temporary_storage: base::TableId,
     pub vintage: types::Vintage,
     pub accept_setting: AcceptSetting<'a>,
 }
@@ -89,6 +94,8 @@ pub enum Step<'a> {
     Abandon(Oid),
     /// Brings an old definition up to date.
     Renew(renewal::Renewal),
+    /// Does to these temporary tables what their `ON COMMIT` says.
+    Commit(&'a [Oid]),
 }
 
 impl Step<'_> {
@@ -114,11 +121,13 @@ pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alterat
             Ok(())
         }
         Step::Renew(renewal) => editor.renew(renewal),
+        Step::Commit(tables) => editor.act_on_commit(tables),
     };
     outcome.map_err(|error| name_types(&editor.names, error))?;
     editor.settle_partitions()?;
     let revokes = matches!(step, Step::Run(command) if is_meant_to_revoke(command));
     editor.rebuild_outdated_indexes(revokes);
+    editor.check_temporary()?;
     editor.check_row_types()?;
     editor.require_for_outcome()?;
     editor.hold_indexes_depended_on()?;
@@ -134,7 +143,7 @@ fn only_removes(command: &Command) -> bool {
         Command::Grant(it) => !it.verb.is_grant(),
         // Whatever it gives takes the place of something, and has a small bound.
         Command::AlterRole(..) => true,
-        Command::Drop(_) | Command::Truncate(_) => true,
+        Command::Drop(_) | Command::Truncate(_) | Command::DiscardTemporary => true,
         _ => is_meant_to_revoke(command),
     }
 }
@@ -183,6 +192,7 @@ impl Editor<'_> {
             Command::Truncate(it) => self.truncate(it),
             Command::Reindex(kind, name) => self.reindex(*kind, name),
             Command::Lock(it) => self.lock(it),
+            Command::DiscardTemporary => self.discard_temporary(),
             Command::CreateRole(it) => self.create_role(it),
             Command::AlterRole(role, options) => self.alter_role(role, options),
             Command::GrantRole(it) => self.grant_role(it),

@@ -101,7 +101,7 @@ impl Editor<'_> {
         for index in &old.indexes {
             let new = index_mut(&mut table, index.oid);
             if index.awaits_renewal() || new != index {
-                (new.id, new.state) = (self.new_storage(), IndexState::Ready);
+                (new.id, new.state) = (self.new_storage(old.schema), IndexState::Ready);
                 self.outdated.insert(index.oid);
             }
         }

@@ -163,7 +163,7 @@ impl Editor<'_> {
             .iter_mut()
             .filter(|it| outdated.contains(&it.oid))
         {
-            (index.id, index.state) = (self.new_storage(), IndexState::Ready);
+            (index.id, index.state) = (self.new_storage(table.schema), IndexState::Ready);
         }
         Ok(())
     }

@@ -61,8 +61,12 @@ impl Editor<'_> {
     pub fn copy_sequence(&mut self, model: Oid, table: &Table, column: usize) -> Oid {
         let model = self.sequence(model);
         let name = self.relation_name(table, &[&table.columns[column].name], "seq");
-        let (oid, id, table, schema) =
-            (self.new_oid(), self.new_storage(), table.oid, table.schema);
+        let (oid, id, table, schema) = (
+            self.new_oid(),
+            self.new_storage(table.schema),
+            table.oid,
+            table.schema,
+        );
         self.put(Sequence {
             oid,
             schema,
@@ -96,7 +100,7 @@ impl Editor<'_> {
             name: name.to_owned(),
             owner: self.user(),
             acl: None,
-            id: self.new_storage(),
+            id: self.new_storage(schema),
             origin: Position::Before(1),
             ty,
             start: 1,
@@ -156,7 +160,7 @@ impl Editor<'_> {
         if let Some(first) = restart.or(unless_new) {
             it.origin = Position::Before(first.unwrap_or(it.start));
             if !is_new {
-                it.id = self.new_storage();
+                it.id = self.new_storage(it.schema);
             }
         }
         check(&it, restart.map(|first| first.unwrap_or(it.start)))?;

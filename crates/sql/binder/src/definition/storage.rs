@@ -15,11 +15,11 @@ use crate::Bound;
 impl Editor<'_> {
     /// Moves a table and its indexes to places where nothing is stored yet.
     pub fn renew_storage(&mut self, table: &mut Table) {
-        table.id = self.new_storage();
+        table.id = self.new_storage(table.schema);
         table.columns.iter_mut().for_each(|it| it.missing = None);
         (table.primary_index.iter_mut()).for_each(|index| index.id = table.id);
         for index in &mut table.indexes {
-            (index.id, index.state) = (self.new_storage(), IndexState::Ready);
+            (index.id, index.state) = (self.new_storage(table.schema), IndexState::Ready);
         }
     }
 
@@ -61,7 +61,7 @@ impl Editor<'_> {
             if (sequence.owned_by).is_some_and(|owner| tables.contains(&owner.table)) {
                 self.require_ownership(sequence.oid)?;
                 let mut sequence = Sequence::clone(sequence);
-                sequence.id = self.new_storage();
+                sequence.id = self.new_storage(sequence.schema);
                 sequence.origin = Position::Before(sequence.start);
                 self.put(sequence);
             }
@@ -84,7 +84,7 @@ impl Editor<'_> {
             let indexes = table.indexes.iter_mut();
             for index in indexes.filter(|it| kind == Kind::Table || it.oid == oid) {
                 crate::routine::renew_index(index, &editor.table(table.oid), &editor.names.catalog);
-                (index.id, index.state) = (editor.new_storage(), IndexState::Ready);
+                (index.id, index.state) = (editor.new_storage(table.schema), IndexState::Ready);
             }
         });
         Ok(())

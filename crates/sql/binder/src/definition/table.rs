@@ -19,9 +19,10 @@ impl Editor<'_> {
             return Ok(());
         }
         self.check_type_name(schema, name)?;
-        let (oid, id) = (self.new_oid(), self.new_storage());
+        let (oid, id) = (self.new_oid(), self.new_storage(schema));
         let mut table = Table::new(oid, schema, name, self.user(), id);
         table.persistence = create.persistence;
+        table.on_commit = super::temporary::on_commit(create, schema)?;
         options::set(Kind::Table, &mut table.options, &create.options)?;
 
         // All columns come first, since anything else may name any of them.
@@ -147,7 +148,9 @@ impl Editor<'_> {
 
     /// Copies what `LIKE` includes, for columns that begin at `first`.
     fn copy_parts(&mut self, like: &Like, oid: Oid, first: usize) -> Bound<()> {
-        let Relation::Table(model) = self.relation(&like.table)? else {
+        // By now the new table may hide its model.
+        let found = (self.given.names).relation(like.table.schema.as_deref(), &like.table.name);
+        let Some(Relation::Table(model)) = found else {
             return Ok(());
         };
         let (model, including) = (model.clone(), like.including);
@@ -185,7 +188,7 @@ impl Editor<'_> {
         for index in indexes.filter(|_| including.indexes) {
             let mut copy = Index {
                 oid: self.new_oid(),
-                id: self.new_storage(),
+                id: self.new_storage(self.table(oid).schema),
                 included: index.included.iter().map(|&it| place(it)).collect(),
                 comment: comment(&index.comment),
                 ..index.clone()

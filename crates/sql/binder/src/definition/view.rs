@@ -51,7 +51,7 @@ impl Editor<'_> {
         }
         query.wording.check_roles(self.given.vintage)?;
         query.wording.check_restorable(&text, &query.sources)?;
-        let (schema, name) = (self.home_of(&create.name)?, &create.name.name);
+        let (schema, name) = (self.home_of_view(&create.name, &query)?, &create.name.name);
         let mut view = View {
             oid: self.new_oid(),
             schema,

@@ -116,7 +116,7 @@ impl Editor<'_> {
             return;
         };
         if new.progression() != old.progression() || self.retuned.contains(&sequence) {
-            let id = self.new_storage();
+            let id = self.new_storage(new.schema);
             self.put(Sequence {
                 id,
                 ..Sequence::clone(&new)

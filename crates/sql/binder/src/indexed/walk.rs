@@ -122,7 +122,8 @@ impl<'a> Walk<'a> {
     fn follow_words(&mut self, routine: &Routine, around: &Around) {
         let catalog = self.catalog;
         let words = written_words(routine).unwrap_or_else(|text| {
-            self.reach.is_partial |= !catalog.schemas().all(|it| is_near(it, routine, &text));
+            self.reach.is_partial |=
+                !(catalog.schemas()).all(|it| it.oid.is_temporary() || is_near(it, routine, &text));
             every_name(routine, &text, catalog)
         });
         self.reach.has_handlers |=
@@ -262,7 +263,8 @@ fn is_near(schema: &catalog::Schema, routine: &Routine, text: &str) -> bool {
 }
 
 fn every_name(routine: &Routine, text: &str, catalog: &Catalog) -> BTreeSet<Word> {
-    let near = catalog.schemas().filter(|it| is_near(it, routine, text));
+    let near =
+        (catalog.schemas()).filter(|it| !it.oid.is_temporary() && is_near(it, routine, text));
     let near = BTreeSet::from_iter(near.map(|it| it.oid));
     let spellings = |object: &Object| {
         let schema =

@@ -64,7 +64,13 @@ pub fn bind_in_body(
 pub fn on_path(names: &Namespace, schemas: &[Oid]) -> Namespace {
     let schemas = schemas.iter().filter_map(|it| names.catalog.schema(*it));
     Namespace {
-        path: Rc::from_iter(schemas.map(|it| it.name.clone())).into(),
+        // No temporary table may take the place of a permanent one that a body was made with.
+        path: Rc::from_iter(
+            schemas
+                .map(|it| it.name.clone())
+                .chain([catalog::PG_TEMP.into()]),
+        )
+        .into(),
         ..names.clone()
     }
 }

@@ -26,7 +26,9 @@ pub fn constraints_to_set(set: &SetConstraints, names: &Namespace) -> Bound<Opti
 fn constraints_named(name: &QualifiedName, names: &Namespace) -> Bound<Vec<(Oid, Deferral)>> {
     let schemas: Vec<_> = match &name.schema {
         Some(schema) => names.catalog.schema_named(schema).into_iter().collect(),
-        None => names.schemas().collect(),
+        None => (names.catalog.schema_named(catalog::PG_TEMP).into_iter())
+            .chain(names.schemas())
+            .collect(),
     };
     let named_in = |schema: Oid| {
         let tables = names.catalog.tables().filter(|it| it.schema == schema);

@@ -63,7 +63,10 @@ pub struct Sessions {
 impl Sessions {
     /// The draft of a new session.
     pub fn enter(&self, database: Oid) -> Rc<RefCell<Draft>> {
-        let (draft, all) = (Rc::default(), &mut *self.drafts.borrow_mut());
+        let (draft, all) = (
+            Rc::new(RefCell::new(Draft::new())),
+            &mut *self.drafts.borrow_mut(),
+        );
         if all.len() == all.capacity() {
             all.retain(|(_, it)| it.strong_count() > 0);
             all.reserve(all.len());

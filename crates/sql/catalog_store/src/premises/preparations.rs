@@ -43,11 +43,9 @@ impl Preparations {
 }
 
 impl Draft {
-    /// That of a transaction which has so far only prepared these statements.
-    pub fn after(preparations: &Preparations) -> Self {
-        let mut draft = Self::default();
-        draft.premises.preparations = preparations.clone();
-        draft
+    /// For a transaction that begins again, having so far only prepared these statements.
+    pub fn keep_preparations(&mut self, preparations: &Preparations) {
+        self.premises.preparations = preparations.clone();
     }
 
     pub fn preparations(&self) -> &Preparations {

@@ -2,7 +2,8 @@
 //!
 //! A prepared statement keeps one *shared* plan for each catalog epoch and each outlook: the database,
 //! roles, search path and date style that decide what its words mean. Most runs find that plan. A
-//! transaction that has changed the catalog shares none, and plans every statement afresh.
+//! transaction that has changed the catalog shares none, and plans every statement afresh. A session that has
+//! temporary objects keeps plans of its own.
 //!
 //! A run for which the shared plan will not do gets a plan *apart*, which is not kept. That happens if
 //! a lifted literal does not suit its place, or if the statement's types have changed since its client
@@ -58,16 +59,19 @@ impl Engine {
         }
     }
 
-    /// The plan that the statement has had in this epoch, unless it would wait at a table's gate.
+    /// The plan that the statement has had in this epoch, unless it would wait at a table's gate, or
+    /// uses anything temporary.
     pub(crate) fn ready_plan(
         &self,
         prepared: &Prepared,
         session_state: &SessionState,
         epoch: CatalogEpoch,
     ) -> Option<Rc<Plan>> {
-        let plans = prepared.plans.borrow();
+        let own = session_state.draft.borrow().own_plans(&prepared.plans);
+        let plans = own.as_ref().unwrap_or(&prepared.plans).borrow();
         let plan = plans.get(epoch, &session_state.outlook())?;
-        (!plan.meets_a_gate).then(|| plan.clone())
+        let is_held_up = plan.meets_a_gate || own.is_some() && catalog_store::uses_temporary(plan);
+        (!is_held_up).then(|| plan.clone())
     }
 
     /// Binds the statement to the schema that `txn` sees, whose draft is `draft`. A write waits for
@@ -113,13 +117,11 @@ impl Engine {
         txn: &dyn Txn,
     ) -> Result<Rc<Plan>, Failure> {
         let epoch = session_state.draft.borrow().shared_epoch(txn);
-        if let Some(plan) = epoch.and_then(|epoch| {
-            prepared
-                .plans
-                .borrow()
-                .get(epoch, &session_state.outlook())
-                .cloned()
-        }) {
+        let own = session_state.draft.borrow().own_plans(&prepared.plans);
+        let plans = own.as_ref().unwrap_or(&prepared.plans);
+        if let Some(plan) =
+            epoch.and_then(|epoch| plans.borrow().get(epoch, &session_state.outlook()).cloned())
+        {
             return Ok(plan);
         }
         let names = self.executor.names(session_state, txn).await?;
@@ -131,10 +133,10 @@ impl Engine {
         // A short text can have a huge plan. If there is no room for that, each run makes it anew.
         let unforeseen_bytes = bytes.saturating_sub(prepared.size_bytes());
         if let (Some(epoch), Ok(())) = (epoch, charge.try_set(unforeseen_bytes)) {
-            if prepared.plans.borrow().is_empty() {
-                self.executor.catalogs.look_after(&prepared.plans);
+            if plans.borrow().is_empty() {
+                self.executor.catalogs.look_after(plans);
             }
-            (prepared.plans.borrow_mut()).insert(epoch, &session_state.outlook(), &plan, charge);
+            (plans.borrow_mut()).insert(epoch, &session_state.outlook(), &plan, charge);
         }
         Ok(plan)
     }

@@ -153,7 +153,7 @@ impl Executor {
                     .await
             }
         };
-        session_state.draft.take();
+        session_state.draft.borrow_mut().conclude(&outcome);
         outcome
     }
 

@@ -32,6 +32,9 @@ impl Permitted {
 
     /// For a statement that follows its template.
     pub fn blind(plan: Rc<Plan>, session_state: &SessionState) -> Result<Self, SqlError> {
+        if session_state.draft.borrow().has_temporary() && catalog_store::uses_temporary(&plan) {
+            return Err(SqlError::unsupported("a temporary object in a template"));
+        }
         session_state.authorize_blind(&plan.permit)?;
         Ok(Self(plan))
     }
@@ -91,7 +94,21 @@ impl Executor {
         self.admit_in_routine(plan, true, session_state, txn).await
     }
 
-    /// The same. `may_replan` is false if the routine must keep to its caller's catalog.
+    /// The further checks for a session that has temporary objects.
+    async fn admit_beside_temporary(
+        &self,
+        plan: &Plan,
+        session_state: &SessionState,
+        txn: &dyn Txn,
+    ) -> Result<(), Failure> {
+        session_state.refuse_permanent_writes_if_read_only(plan)?;
+        match catalog_store::uses_temporary(plan) {
+            true => (self.catalogs.confirm_temporary(&session_state.draft, txn)).await,
+            false => Ok(()),
+        }
+    }
+
+    /// As [`admit`](Self::admit). `may_replan` is false if the routine must keep to its caller's catalog.
     pub(super) async fn admit_in_routine(
         &self,
         plan: Rc<Plan>,
@@ -113,15 +130,13 @@ impl Executor {
         {
             return Ok(None);
         }
+        if draft.borrow().has_temporary() {
+            Box::pin(self.admit_beside_temporary(&plan, session_state, txn)).await?;
+        }
         let path = session_state.variables.search_path().into();
         if !plan.written.is_empty() {
-            if session_state.is_in_block
-                && let weights = plan
-                    .written
-                    .iter()
-                    .map(|it| plan.permit.catalog().weight_of(it.oid))
-                && weights.sum::<usize>() > crate::Memory::FREE_BYTES
-            {
+            let weights = (plan.written.iter()).map(|it| plan.permit.catalog().weight_of(it.oid));
+            if session_state.is_in_block && weights.sum::<usize>() > crate::Memory::FREE_BYTES {
                 catalogs.check_room_to_keep(session_state.login.oid, draft)?;
             }
             draft.borrow_mut().rely_on(&plan.permit);

@@ -6,7 +6,7 @@
 //!
 //! | when | what |
 //! |---|---|
-//! | before a commit | deferred checks and triggers run, which may write and may fail; notifications are queued, and new channels subscribed to; cursors that need the transaction close |
+//! | before a commit | deferred checks and triggers run, which may write and may fail; notifications are queued, and new channels subscribed to; temporary tables obey their `ON COMMIT`; cursors that need the transaction close |
 //! | after a commit | `SET` and `LISTEN` take lasting effect; cursors `WITH HOLD` go on alone; replication slots move |
 //! | before a rollback that was asked for | replication slots move, as in PostgreSQL |
 //! | after any rollback, or a failed commit | the session is put back by [`Undo::Rollback`](super::Undo), in `restore` |
@@ -51,10 +51,13 @@ impl SessionState {
     pub(crate) async fn before_commit(
         &self,
         executor: &Executor,
-        txn: Option<&mut Transaction>,
+        mut txn: Option<&mut Transaction>,
     ) -> Result<(), Failure> {
         if self.deferred.borrow().has_work() {
-            Box::pin(self.do_deferred_work(executor, txn)).await?;
+            Box::pin(self.do_deferred_work(executor, txn.as_deref_mut())).await?;
+        }
+        if let Some(txn) = txn.filter(|_| self.draft.borrow().has_temporary()) {
+            Box::pin(executor.settle_temporary(self, txn)).await?;
         }
         self.deferred.take();
         self.calls.close_cursors();
@@ -81,7 +84,7 @@ impl SessionState {
         self.variables.commit();
         self.listener.commit();
         self.draws.take();
-        self.draft.take();
+        self.draft.borrow_mut().end();
         self.calls.client_cursors.settle_held();
         self.move_slots().await;
     }

@@ -188,13 +188,12 @@ impl Session {
                 self.state.statements.close_named();
                 Ok("DEALLOCATE ALL")
             }
-            // A session has no plans or temporary tables of its own.
+            // No plan that is kept can be out of date.
             Discard(self::Discard::Plans) => Ok("DISCARD PLANS"),
             Discard(self::Discard::Sequences) => {
                 self.session_state.sequences.take();
                 Ok("DISCARD SEQUENCES")
             }
-            Discard(self::Discard::Temp) => Ok("DISCARD TEMP"),
             Listen(channel) => {
                 self.session_state.listen(channel, self.engine.memory())?;
                 Ok("LISTEN")
@@ -270,6 +269,7 @@ impl Session {
         self.session_state.last_commit.set(None);
         self.session_state.sequences.take();
         self.session_state.listener.clear();
+        self.session_state.draft.borrow_mut().forget_temporary();
         Ok("DISCARD ALL")
     }
 }

@@ -354,7 +354,7 @@ impl Session {
     pub async fn commit_implicit_block(&mut self) -> Result<(), Failure> {
         if self.state.block == Block::Idle {
             // The batch has only prepared statements, and its transaction is over.
-            self.session_state.draft.take();
+            self.session_state.draft.borrow_mut().end();
         }
         match self.state.block {
             Block::Implicit => self.commit().await,

@@ -309,14 +309,14 @@ impl SessionState {
             }
             Undo::RetryTransaction(..) | Undo::Rollback => {
                 self.deferred.take();
-                self.draft.take();
+                self.draft.borrow_mut().end();
                 self.listener.roll_back();
                 self.watches.borrow_mut().clear();
             }
         }
         if let Undo::RetryTransaction(checkpoint, _) = undo {
             self.deferred.replace(checkpoint.deferred.clone());
-            self.draft.replace(Draft::after(&checkpoint.preparations));
+            (self.draft.borrow_mut()).keep_preparations(&checkpoint.preparations);
             self.watches.borrow_mut().last_savepoint = checkpoint.savepoints.last_set();
         }
     }

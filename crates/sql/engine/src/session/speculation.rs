@@ -204,7 +204,7 @@ impl SpeculationState {
         };
         let mut write_set = bet.speculation.write_set;
         backdate_as_a_snapshot_would(&mut write_set, session_state);
-        session_state.draft.take();
+        session_state.draft.borrow_mut().end();
         let (answers, retries) = (&bet.answers, bet.retries);
         let has_timeout = timeouts.at_most.is_some();
         let began = has_timeout.then(|| engine.host().now());

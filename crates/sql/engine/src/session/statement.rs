@@ -249,7 +249,7 @@ impl Session {
             _ => {}
         }
         self.note_statement_time();
-        (statement.writes()).map_or(Ok(()), |name| self.session_state.refuse_if_read_only(name))
+        self.session_state.check_access_for(statement)
     }
 
     /// Also opens a block, if the statement is in none.

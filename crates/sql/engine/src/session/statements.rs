@@ -350,7 +350,10 @@ impl Session {
         // session's transaction to be taken when the statement is run.
         let mut aside = match self.transaction {
             Some(_) => None,
-            None => Some((self.begin_aside().await?, RefCell::default())),
+            None => Some((
+                self.begin_aside().await?,
+                RefCell::new(catalog_store::Draft::new()),
+            )),
         };
         let (engine, session_state) = (&self.engine, &self.session_state);
         let (txn, draft) = match &mut aside {

@@ -76,7 +76,6 @@ pub enum Discard {
     All,
     Plans,
     Sequences,
-    Temp,
 }
 
 #[derive(Debug)]

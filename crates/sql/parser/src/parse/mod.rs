@@ -256,7 +256,7 @@ fn statement(node: NodeEnum, text: &str) -> Parsed<Statement> {
             channel: it.conditionname,
             payload: it.payload,
         },
-        NodeEnum::DiscardStmt(discard) => Statement::Session(session::discard(discard)?),
+        NodeEnum::DiscardStmt(discard) => session::discard(discard)?,
         other => Statement::Definition(Box::new(definition::definition(other, text)?)),
     })
 }

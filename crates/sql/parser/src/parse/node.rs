@@ -110,7 +110,6 @@ pub fn table(relation: Option<pg::RangeVar>) -> Parsed<TableReference> {
         .unzip();
     refuse([
         (!catalogname.is_empty(), "a name qualified by its database"),
-        (relpersistence == "t", "a temporary table"),
         (relpersistence == "u", "UNLOGGED here"),
         (
             column_aliases.is_some_and(|names| !names.is_empty()),

@@ -5,9 +5,10 @@ use pg_query::protobuf as pg;
 use types::{Expr, Modifier, Operation, SqlError, Type};
 
 use super::{Parsed, expression, node, spelling};
+use crate::ast::definition::Command;
 use crate::ast::{
     Access, Discard, Execute, IsolationLevel, Prepare, Sequel, SessionStatement, SetScope,
-    TransactionMode,
+    Statement, TransactionMode,
 };
 
 pub fn transaction(statement: pg::TransactionStmt) -> Parsed<SessionStatement> {
@@ -163,12 +164,17 @@ pub fn deallocate(statement: pg::DeallocateStmt) -> SessionStatement {
     }
 }
 
-pub fn discard(statement: pg::DiscardStmt) -> Parsed<SessionStatement> {
-    Ok(SessionStatement::Discard(match statement.target() {
+pub fn discard(statement: pg::DiscardStmt) -> Parsed<Statement> {
+    let target = match statement.target() {
         pg::DiscardMode::DiscardAll => Discard::All,
         pg::DiscardMode::DiscardPlans => Discard::Plans,
         pg::DiscardMode::DiscardSequences => Discard::Sequences,
-        pg::DiscardMode::DiscardTemp => Discard::Temp,
+        pg::DiscardMode::DiscardTemp => {
+            return Ok(Statement::Definition(Box::new(
+                Command::DiscardTemporary.into(),
+            )));
+        }
         pg::DiscardMode::Undefined => return Err(SqlError::unsupported("this form of DISCARD")),
-    }))
+    };
+    Ok(Statement::Session(SessionStatement::Discard(target)))
 }

@@ -79,6 +79,9 @@ impl Mirror {
                 .is_type_visible(self.catalog().type_with_oid(oid?)?)
                 .into(),
             Inquiry::CurrentSchema => self.schema_name(*self.named_path().first()?).into(),
+            Inquiry::TemporarySchema => {
+                (self.schema_named(catalog::PG_TEMP).unwrap_or(Oid(0))).value(Type::Oid)
+            }
             Inquiry::CurrentSchemas => {
                 let is_whole = given.0 == [true.into()];
                 let path = if is_whole {

@@ -27,7 +27,11 @@ pub const RELATIONS: &[Definition] = &[
         table_catalog name = mirror.database(),
         table_schema name = mirror.schema_name(class.schema()),
         table_name name = class.name(),
-        table_type varchar = if class.kind() == 'v' { "VIEW" } else { "BASE TABLE" },
+        table_type varchar = match class.kind() {
+            _ if class.schema().is_temporary() => "LOCAL TEMPORARY",
+            'v' => "VIEW",
+            _ => "BASE TABLE",
+        },
         self_referencing_column_name name, reference_generation varchar,
         user_defined_type_catalog name, user_defined_type_schema name, user_defined_type_name name,
         is_insertable_into varchar = takes_values(mirror, class),

@@ -171,6 +171,7 @@ fn persistence(class: Class<'_>) -> char {
         _ => Persistence::Permanent,
     };
     match persistence {
+        _ if class.schema().is_temporary() => 't',
         Persistence::Permanent => 'p',
         Persistence::Unlogged => 'u',
     }

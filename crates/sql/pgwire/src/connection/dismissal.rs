@@ -124,9 +124,11 @@ impl Connection<'_> {
 /// Whether it only gives up what the end of its session would.
 fn only_tidies(prepared: &Prepared) -> bool {
     use SessionStatement::{Deallocate, DeallocateAll, Discard, ResetAll, Unlisten};
+    use engine::ast::definition::Command;
     match prepared.statement() {
         Statement::Session(Deallocate(_) | DeallocateAll | Discard(_) | ResetAll | Unlisten(_))
         | Statement::Cursor(CursorStatement::CloseAll) => true,
+        Statement::Definition(it) => it.command == Command::DiscardTemporary,
         Statement::Select(_) => prepared.is_spelled("SELECT pg_advisory_unlock_all()"),
         _ => false,
     }

@@ -261,6 +261,7 @@ pub enum Inquiry {
     PartitionConstraint,
     IdentityIndex,
     IsPublishable,
+    TemporarySchema,
 }
 
 /// What a question about privileges is asked of.

@@ -87,6 +87,7 @@ fn inquiries(library: &mut Library) {
         ("pg_table_is_visible(oid) -> bool", IsClassVisible),
         ("pg_type_is_visible(oid) -> bool", IsTypeVisible),
         ("current_schema() -> name", CurrentSchema),
+        ("pg_my_temp_schema() -> oid", TemporarySchema),
         ("current_schemas(bool) -> name[]", CurrentSchemas),
         ("_pg_acl_lines(text[]) -> text[]", AclLines),
         ("acldefault(char, oid) -> text[]", DefaultPrivileges),
@@ -187,7 +188,6 @@ fn constants(library: &mut Library) {
     let constants: [(&str, Value); _] = [
         ("pg_is_in_recovery() -> bool", false.into()),
         ("pg_is_other_temp_schema(oid) -> bool", false.into()),
-        ("pg_my_temp_schema() -> oid", 0.into()),
         ("getdatabaseencoding() -> name", "UTF8".into()),
         // All of these are in `pg_catalog`.
         (

@@ -82,7 +82,8 @@ fn what_only_sessions_need_is_in_no_backup_and_no_feed() {
         let mut session = client(cluster, schema).await;
         let slot = "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')";
         session.execute(slot).await.unwrap();
-        let work = "INSERT INTO kept VALUES (1); NOTIFY news, 'secret'";
+        let work = "INSERT INTO kept VALUES (1); NOTIFY news, 'secret'; \
+                    CREATE TEMP TABLE secret (id serial, word text); INSERT INTO secret VALUES (1, 'secret')";
         session.execute(work).await.unwrap();
         let kinds = "SELECT get_byte(data, 0) FROM pg_logical_slot_peek_binary_changes(\
                      'feed', NULL, NULL, 'proto_version', '1', 'publication_names', 'everything')";

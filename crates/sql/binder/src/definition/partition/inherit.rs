@@ -358,7 +358,7 @@ impl Editor<'_> {
         let oid = match copy_of(&table, original).or_else(alike) {
             Some(oid) => oid,
             None => {
-                let (oid, id) = (self.new_oid(), self.new_storage());
+                let (oid, id) = (self.new_oid(), self.new_storage(table.schema));
                 let copy = Index {
                     oid,
                     id,

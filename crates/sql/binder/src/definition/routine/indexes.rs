@@ -11,7 +11,10 @@ use crate::indexed::{Reach, Reaches};
 
 impl Editor<'_> {
     pub fn rebuild_outdated_indexes(&mut self, is_revocation: bool) {
-        if self.touched.is_empty() {
+        let is_temporary = |oid: &Oid| {
+            oid.is_temporary() || (self.catalog().object(*oid)).is_some_and(|it| it.is_temporary())
+        };
+        if self.touched.iter().all(is_temporary) {
             return;
         }
         let (after, touched) = (self.catalog().clone(), Vec::from_iter(self.touched.clone()));
@@ -49,8 +52,9 @@ impl Editor<'_> {
                         Some(catalog::Relation::Index(_, old)) if !old.expressions().eq(index.expressions()));
                     self.outdated.extend((!is_revised).then_some(index.oid));
                     self.change_table(table.oid, |editor, table| {
+                        let storage = editor.new_storage(table.schema);
                         let index = index_mut(table, index.oid);
-                        (index.id, index.state) = (editor.new_storage(), IndexState::Ready);
+                        (index.id, index.state) = (storage, IndexState::Ready);
                     });
                 }
             }

@@ -139,6 +139,7 @@ fn may_change_meanings(command: &Command) -> bool {
         CreateDatabase(..) | Configure(..) | CreateIndex(..) | Comment(..) | Trigger(..) => false,
         Publish(..) | Truncate(..) | Reindex(..) | Lock(..) | CreateRole(..) => false,
         AlterRole(..) | GrantRole(..) | Grant(..) | ReassignOwned(..) => false,
+        DiscardTemporary => false,
     }
 }
 

@@ -118,7 +118,7 @@ impl Executor {
         Ok(())
     }
 
-    /// Whether it makes an index that is built in one transaction: on each of a table's partitions, or
+    /// Whether it makes an index that is built in one transaction: on a temporary table, on each of a table's partitions, or
     /// in a dump whose later grants its routines may need.
     pub async fn indexes_at_once(
         &self,
@@ -128,9 +128,12 @@ impl Executor {
         let Command::CreateIndex(create) = &definition.command else {
             return Ok(false);
         };
-        let names =
-            session_state.names_in(self.catalogs.latest(session_state.database_oid).await?.0);
+        let (latest, _) = self.catalogs.latest(session_state.database_oid).await?;
+        let names = session_state.names_in(session_state.draft.borrow().over(&latest));
         let found = names.relation(create.table.schema.as_deref(), &create.table.name);
+        if found.is_some_and(|it| it.schema().is_temporary()) {
+            return Ok(true);
+        }
         let is_partitioned =
             matches!(found, Some(Relation::Table(it)) if it.partitioning.is_some());
         let may_await_grants = || {
@@ -139,6 +142,19 @@ impl Executor {
                     .may_leave_unreadable(&names)
         };
         Ok(!create.is_concurrent && (is_partitioned || may_await_grants()))
+    }
+
+    /// Does what `ON COMMIT` says, and accounts for the session's temporary objects as `txn` leaves them.
+    pub(crate) async fn settle_temporary(
+        &self,
+        session_state: &SessionState,
+        txn: &mut Transaction,
+    ) -> Result<(), Failure> {
+        let request = request(Step::Commit(&[]), session_state);
+        (self
+            .catalogs
+            .settle_temporary(request, &session_state.draft, txn))
+        .await
     }
 
     /// Runs one that commits by itself, outside any transaction of the session's. Returns the

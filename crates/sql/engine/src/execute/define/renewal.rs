@@ -248,7 +248,9 @@ impl Executor {
             let (mut txn, draft) = (self.coordinator.begin().await?, &session_state.draft);
             let mut author = Author::new(&self.catalogs, database, draft, &mut txn);
             steps(&session_state, &mut author).await?;
-            self.catalogs.commit(database, draft.take(), txn).await?;
+            self.catalogs
+                .commit(database, draft.replace(catalog_store::Draft::new()), txn)
+                .await?;
             // So that this thread's writers know of the change, whoever has made it.
             self.catalogs.latest(database).await.map(drop)
         };

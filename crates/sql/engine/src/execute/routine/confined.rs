@@ -125,6 +125,11 @@ impl Executor {
         catalog: &Rc<Catalog>,
         session_state: &SessionState,
     ) -> Result<(), SqlError> {
+        // Every session must compute the same entry, whatever temporary objects it has.
+        let found = Vec::from_iter(found);
+        if session_state.calls.are_confined() && found.iter().any(|it| it.is_temporary()) {
+            return Err(not_immutable().with_hint("It must use no temporary object."));
+        }
         let index = session_state
             .calls
             .index()

@@ -205,7 +205,7 @@ impl<'a> Nest<'a> {
                 SqlState::FEATURE_NOT_SUPPORTED,
                 format!("{name} is not allowed in a non-volatile function"),
             )),
-            _ => writes.map_or(Ok(()), |name| self.session_state.refuse_if_read_only(name)),
+            _ => statement.map_or(Ok(()), |it| self.session_state.check_access_for(it)),
         }
     }
 

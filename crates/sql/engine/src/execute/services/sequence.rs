@@ -145,7 +145,7 @@ impl Context<'_> {
             latest = self.lock_sequences(&others).await?;
         }
         draft.borrow_mut().note_draw((known, &latest), &others)?;
-        Ok(match is_author {
+        Ok(match is_author || draft.borrow().has_temporary() {
             true => with_sequences(known, &latest, &others),
             false => latest,
         })
@@ -230,7 +230,9 @@ impl Services<'_> {
         count: usize,
         values: &mut Vec<Value>,
     ) -> Result<(), Failure> {
-        self.session_state.refuse_if_read_only("nextval()")?;
+        if !sequence.oid.is_temporary() {
+            self.session_state.refuse_if_read_only("nextval()")?;
+        }
         let end = values.len() + count;
         let epoch = self.executor.coordinator.likely_catalog();
         let mut run = self.remembered().cached(sequence, epoch);
@@ -283,7 +285,9 @@ impl Services<'_> {
             return Ok(Value::Null);
         };
         self.require_for_value(Privileges::UPDATE, sequence.oid)?;
-        self.session_state.refuse_if_read_only("setval()")?;
+        if !sequence.oid.is_temporary() {
+            self.session_state.refuse_if_read_only("setval()")?;
+        }
         let (number, position) = match operands[1..] {
             [Value::Integer(next), Value::Boolean(false)] => (next, Position::Before(next)),
             [Value::Integer(last), ..] => (last, Position::After(last)),

@@ -53,6 +53,7 @@ pub enum Command {
     Trigger(TriggerCommand),
     Publish(Publish),
     Truncate(Truncate),
+    DiscardTemporary,
     Reindex(Kind, QualifiedName),
     Lock(LockTables),
     CreateRole(CreateRole),
@@ -246,6 +247,7 @@ impl Definition {
     pub fn writes(&self) -> Option<&'static str> {
         match &self.command {
             Command::Lock(lock) if lock.mode <= TableLock::RowExclusive => None,
+            Command::DiscardTemporary => None,
             _ => Some(self.tag),
         }
     }

@@ -10,6 +10,7 @@ use crate::ast::{Expression, QualifiedName, Query, TypeName};
 pub struct CreateTable {
     pub name: QualifiedName,
     pub persistence: Persistence,
+    pub on_commit: Option<catalog::OnCommit>,
     pub if_not_exists: bool,
     pub elements: Vec<TableElement>,
     pub options: Vec<StorageOption>,

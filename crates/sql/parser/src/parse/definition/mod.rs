@@ -173,6 +173,7 @@ impl From<Command> for Definition {
             Command::Publish(it) => it.tag(),
             Command::Truncate(_) => "TRUNCATE TABLE",
             Command::Reindex(..) => "REINDEX",
+            Command::DiscardTemporary => "DISCARD TEMP",
             Command::Lock(_) => "LOCK TABLE",
             Command::CreateRole(_) => "CREATE ROLE",
             Command::AlterRole(..) => "ALTER ROLE",
@@ -244,13 +245,27 @@ fn relations(nodes: Vec<pg::Node>) -> Parsed<Vec<QualifiedName>> {
     })
 }
 
-/// The name of something to be made, with which the grammar keeps `UNLOGGED`.
+/// The name of something to be made, with which the grammar keeps `UNLOGGED` and `TEMPORARY`.
+/// The latter only says which schema it goes in.
 fn new_relation(name: Option<pg::RangeVar>) -> Parsed<(QualifiedName, Persistence)> {
     let mut name = node::present(name)?;
     let mut persistence = Persistence::Permanent;
     if name.relpersistence == "u" {
         name.relpersistence.clear();
         persistence = Persistence::Unlogged;
+    }
+    if name.relpersistence == "t" {
+        if name.schemaname.is_empty() {
+            name.schemaname = catalog::PG_TEMP.to_owned();
+        } else if ![catalog::PG_TEMP, &catalog::Schema::temporary().name]
+            .contains(&&*name.schemaname)
+        {
+            let message = "cannot create temporary relation in non-temporary schema";
+            return Err(SqlError::new(
+                types::SqlState::INVALID_TABLE_DEFINITION,
+                message,
+            ));
+        }
     }
     Ok((relation(Some(name))?, persistence))
 }

@@ -3,7 +3,7 @@
 use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
 
-use super::{behavior, kind, name, relation, role, words};
+use super::{behavior, kind, name, role, words};
 use crate::ast::definition::{
     Alter, Command, Comment, CreateExtension, CreateSchema, CreateView, Drop, Kind, Role, Subject,
 };
@@ -78,8 +78,13 @@ pub fn create_view(statement: pg::ViewStmt, text: &str) -> Parsed<Command> {
         (!options.is_empty(), "an option on a view"),
         (is_checked, "WITH CHECK OPTION"),
     ])?;
+    let (name, catalog::Persistence::Permanent) = super::new_relation(view)? else {
+        return Err(syntax_error(
+            "views cannot be unlogged because they do not have storage",
+        ));
+    };
     Ok(Command::CreateView(CreateView {
-        name: relation(view)?,
+        name,
         columns: node::each(aliases, node::word)?,
         query: view_text(node::required(query)?, text)?,
         or_replace: replace,

@@ -1,5 +1,6 @@
 //! CREATE TABLE in its three forms, TRUNCATE and LOCK.
 
+use catalog::OnCommit;
 use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
 
@@ -14,7 +15,7 @@ use crate::ast::definition::{
 use crate::parse::{Parsed, node, refuse, select};
 
 pub fn create(statement: pg::CreateStmt) -> Parsed<Command> {
-    let on_commit = statement.oncommit();
+    let on_commit = on_commit(statement.oncommit());
     let pg::CreateStmt {
         relation,
         table_elts,
@@ -42,7 +43,7 @@ pub fn create(statement: pg::CreateStmt) -> Parsed<Command> {
         (of_typename.is_some(), "a typed table"),
     ])?;
     let (name, persistence) = new_relation(relation)?;
-    check_storage(on_commit, &tablespacename, &access_method)?;
+    check_storage(&tablespacename, &access_method)?;
     let elements = [table_elts, constraints, nnconstraints].concat();
     let elements = node::each(elements, |element| match element {
         NodeEnum::ColumnDef(it) => column::definition(*it, &name.name).map(TableElement::Column),
@@ -52,6 +53,7 @@ pub fn create(statement: pg::CreateStmt) -> Parsed<Command> {
     Ok(Command::CreateTable(CreateTable {
         name,
         persistence,
+        on_commit,
         if_not_exists,
         elements,
         options: storage_options(options)?,
@@ -63,12 +65,18 @@ pub fn create(statement: pg::CreateStmt) -> Parsed<Command> {
     }))
 }
 
-fn check_storage(on_commit: pg::OnCommitAction, tablespace: &str, method: &str) -> Parsed<()> {
+fn on_commit(action: pg::OnCommitAction) -> Option<OnCommit> {
+    match action {
+        pg::OnCommitAction::OncommitPreserveRows => Some(OnCommit::PreserveRows),
+        pg::OnCommitAction::OncommitDeleteRows => Some(OnCommit::DeleteRows),
+        pg::OnCommitAction::OncommitDrop => Some(OnCommit::Drop),
+        pg::OnCommitAction::OncommitNoop | pg::OnCommitAction::Undefined => None,
+    }
+}
+
+pub fn check_storage(tablespace: &str, method: &str) -> Parsed<()> {
     check_tablespace(tablespace)?;
-    refuse([
-        (on_commit != pg::OnCommitAction::OncommitNoop, "ON COMMIT"),
-        (!["", "heap"].contains(&method), "a table access method"),
-    ])
+    refuse([(!["", "heap"].contains(&method), "a table access method")])
 }
 
 fn like(clause: pg::TableLikeClause) -> Parsed<Like> {
@@ -117,7 +125,7 @@ pub fn select_into(query: pg::SelectStmt, into: pg::IntoClause) -> Parsed<Defini
 }
 
 fn from_query(query: pg::SelectStmt, into: pg::IntoClause) -> Parsed<CreateTable> {
-    let on_commit = into.on_commit();
+    let on_commit = on_commit(into.on_commit());
     let pg::IntoClause {
         rel,
         col_names,
@@ -129,12 +137,13 @@ fn from_query(query: pg::SelectStmt, into: pg::IntoClause) -> Parsed<CreateTable
         skip_data,
     } = into;
     let (name, persistence) = new_relation(rel)?;
-    check_storage(on_commit, &table_space_name, &access_method)?;
+    check_storage(&table_space_name, &access_method)?;
     let query = Box::new(select::query(query)?);
     let columns = TableElement::ColumnsOf(query.clone(), node::each(col_names, node::word)?);
     Ok(CreateTable {
         name,
         persistence,
+        on_commit,
         if_not_exists: false,
         elements: vec![columns],
         options: storage_options(options)?,

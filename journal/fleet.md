@@ -1,5 +1,7 @@
 # Quillpay on separate machines
 
+These are the runs up to 0.4.0. Later ones are in [the tail](fleet-tail.md) and [faults at full size](fleet-faults.md).
+
 The target is 150,000 transfers a second on 64 data machines, at a p99 of 50 ms. **It is still missed.** A data machine of 2 cores sends 40% fewer packets, and 1,000 simulated nodes now carry 2 million a second.
 
 All real figures are single runs of `bench/fleet`, with an optimized build without LTO, TLS, 40 million accounts and the 1%/30% skew. Every audit was exact; the books were not reconciled afterwards.
@@ -84,7 +86,7 @@ Four things were seen to make the tail, and none is mended.
 
 - **Starved machines lead.** Four data machines lost 37% to 53% of their time throughout the five minutes. In later runs, sampled every 10 ms, the node's thread on two of them was runnable for up to 2 s on end, and on none was it held up by a lock or the disk.
   Nodes found themselves slow 11 times, but the margin of 20 ms is too wide for this target, and their neighbours then lead double.
-- **The balancer split 11 even shards** while the accounts were loading. Why was not found.
+- **The balancer split 11 even shards** while the accounts were loading. See [sizes of different ages](sizes-of-different-ages.md).
 - **Past 40 ms, TCP acknowledges each request by itself.** A coordinator then sends 38,000 packets a second and not 28,000, which keeps it slow.
 - **The first 20 s had a backlog**, which alone accounts for much of the p99.
 

@@ -20,6 +20,8 @@ use crate::oracle_membership::oracle_client;
 /// How many client threads share a thread that commits their blind transactions. More would saturate
 /// it, and fewer would thin its batches.
 const THREADS_PER_COMMIT_QUEUE: usize = 4;
+/// The same in a wide cluster, where each queue costs every data node a frame in every round.
+const THREADS_PER_WIDE_COMMIT_QUEUE: usize = 8;
 
 /// Deals a coordinator's clients among its threads.
 #[derive(Clone)]
@@ -27,6 +29,7 @@ pub struct Front(Rc<State>);
 
 struct State {
     host: Host,
+    links: Links,
     placement: placement::Client,
     shared: Shared,
     service: Service,
@@ -82,6 +85,7 @@ impl Front {
         Self(Rc::new(State {
             service: shared.service(host, links, coordinator, placement.clone()),
             host: host.clone(),
+            links: links.clone(),
             placement,
             shared,
             threads: RefCell::default(),
@@ -128,7 +132,13 @@ impl Front {
             ..
         } = &*self.0;
         let parts = || (shared.clone(), Feed::open(host, placement));
-        let (mut queues, queue) = (queues.borrow_mut(), number / THREADS_PER_COMMIT_QUEUE);
+        let sharing = match self.0.links.round() {
+            Some(_) => THREADS_PER_WIDE_COMMIT_QUEUE,
+            None => THREADS_PER_COMMIT_QUEUE,
+        };
+        let mut queues = queues.borrow_mut();
+        // The cluster may have shrunk since the last thread started.
+        let queue = (number / sharing).min(queues.len());
         if queues.len() == queue {
             let ((shared, map), (thread, jobs)) = (parts(), mailbox());
             host.start_thread("commits", move |host| {

@@ -70,6 +70,12 @@ pub enum Command {
         /// Files that hold the output of `run --json`
         #[arg(required = true)]
         reports: Vec<PathBuf>,
+        /// Leave out the transfers and reads that ended before this second of the run
+        #[arg(long, value_name = "SECOND", default_value_t = 0)]
+        from: u32,
+        /// Leave out those that ended in this second or later
+        #[arg(long, value_name = "SECOND")]
+        until: Option<u32>,
         #[command(flatten)]
         output: Output,
     },
@@ -153,8 +159,13 @@ impl Command {
                     .await?;
                 output.print(&follower.finish().await?)
             }
-            Self::Merge { reports, output } => {
-                let report = merge(&reports)?;
+            Self::Merge {
+                reports,
+                from,
+                until,
+                output,
+            } => {
+                let report = merge(&reports)?.during(from..until.unwrap_or(u32::MAX));
                 output.print(&report)?;
                 report.check()
             }

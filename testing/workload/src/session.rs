@@ -1,7 +1,8 @@
 //! One client's connection to whichever coordinator is answering.
 //!
 //! Clients are spread evenly over the coordinators. When a client's own dies or hangs, the client
-//! moves to the next, and comes back once its own answers again.
+//! moves to another, and comes back once its own answers again. They spread over the others, as behind a
+//! load balancer.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -57,6 +58,10 @@ pub struct Session {
     statements: &'static [Statement],
     own: usize,
     current: usize,
+    /// Its place among its own coordinator's clients, which says where it goes first.
+    place: usize,
+    /// How often it has moved since it was last at its own.
+    moves: usize,
     connection: Option<TcpConnection>,
     /// At most one task, which reconnects to `own` in the background.
     returning: JoinSet<TcpConnection>,
@@ -72,6 +77,8 @@ impl Session {
             statements,
             own,
             current: own,
+            place: client / target.coordinators().len(),
+            moves: 0,
             connection: None,
             returning: JoinSet::new(),
             failures_in_a_row: 0,
@@ -153,7 +160,7 @@ impl Session {
 
     async fn take_connection(&mut self) -> Result<TcpConnection, Failure> {
         if let Some(Ok(connection)) = self.returning.try_join_next() {
-            self.current = self.own;
+            (self.current, self.moves) = (self.own, 0);
             self.connection = Some(connection);
         }
         if let Some(connection) = self.connection.take() {
@@ -171,7 +178,12 @@ impl Session {
     }
 
     fn move_on(&mut self) {
-        self.current = (self.current + 1) % self.target.coordinators().len();
+        let count = self.target.coordinators().len();
+        self.moves = (self.moves + 1) % count;
+        self.current = match self.moves {
+            0 => self.own,
+            moves => (self.own + 1 + (self.place + moves - 1) % (count - 1)) % count,
+        };
         if self.current == self.own {
             self.returning = JoinSet::new();
         } else if self.returning.is_empty() {
@@ -185,5 +197,25 @@ impl Session {
                 }
             });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::connection::Login;
+
+    #[tokio::test]
+    async fn one_coordinators_clients_spread_over_the_others_and_each_tries_all() {
+        let login = Login::from_environment().unwrap();
+        let target = Target::new(vec!["127.0.0.1:0".into(); 4], login);
+        let tours = [1, 5, 9].map(|client| {
+            let mut session = Session::new(&target, client, &[]);
+            [(); 4].map(|()| {
+                session.move_on();
+                session.coordinator()
+            })
+        });
+        assert_eq!(tours, [[2, 3, 0, 1], [3, 0, 2, 1], [0, 2, 3, 1]]);
     }
 }

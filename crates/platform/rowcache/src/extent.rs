@@ -1,7 +1,6 @@
 //! Every row of one range of one table's keys: a B-tree of two levels.
 
 use std::ops::ControlFlow;
-use std::sync::OnceLock;
 
 use base::Direction;
 use base::prefetch::prefetch;
@@ -9,7 +8,7 @@ use smallvec::SmallVec;
 use storage::{ArePast, Visitor};
 
 use crate::leaf::{self, Leaf};
-use crate::tombstones::{Stamps, stamps_of};
+use crate::tombstones::{Stamps, Tombstones, stamps_of};
 use crate::{Bound, Row, TABLE_BYTES};
 
 #[derive(Clone)]
@@ -24,8 +23,7 @@ pub struct Extent {
     leaves: Vec<Leaf>,
     rows: usize,
     leaf_bytes: usize,
-    /// Worked out when a scan first asks, and forgotten at any write.
-    tombstones: OnceLock<Option<Stamps>>,
+    tombstones: Tombstones,
 }
 
 impl Extent {
@@ -41,7 +39,7 @@ impl Extent {
             rows: leaves.iter().map(Leaf::len).sum(),
             leaf_bytes: leaves.iter().map(Leaf::size_bytes).sum(),
             leaves,
-            tombstones: OnceLock::new(),
+            tombstones: Tombstones::default(),
         }
     }
 
@@ -51,9 +49,7 @@ impl Extent {
 
     /// Present if it has nothing else.
     pub fn tombstones(&self) -> Option<Stamps> {
-        self.tombstones
-            .get_or_init(|| stamps_of(&self.leaves))
-            .clone()
+        self.tombstones.of_all(&self.leaves)
     }
 
     /// With its place in its group's list.
@@ -100,8 +96,8 @@ impl Extent {
 
     /// With no value, deletes the key.
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
-        self.tombstones.take();
         let place = self.place_of(key);
+        self.tombstones.note_write(place);
         if let (Some(leaf), Some(value)) = (self.leaves.get_mut(place), value)
             && leaf.overwrite(key, value)
         {
@@ -121,6 +117,9 @@ impl Extent {
         self.leaf_bytes += new.iter().map(Leaf::size_bytes).sum::<usize>();
         let heads = new.iter().map(|it| head(it.first_key(), self.shared_bytes));
         self.heads.splice(old.clone(), heads);
+        if new.len() != old.len() {
+            self.tombstones.note_shift(place, self.heads.len());
+        }
         for leaf in self.leaves.splice(old, new) {
             self.rows -= leaf.len();
             self.leaf_bytes -= leaf.size_bytes();
@@ -161,9 +160,20 @@ impl Extent {
             ),
             false => (self.place_of(start), self.leaves.len()),
         };
-        let mut places = first..after;
+        let (mut places, mut is_among_tombstones) = (first..after, false);
         while let Some(place) = direction.next(&mut places) {
-            if stamps_of(&self.leaves[place..=place]).is_some_and(are_past) {
+            if is_among_tombstones
+                && let Some((block, stamps)) = self.tombstones.block_around(&self.leaves, place)
+                && are_past(stamps)
+            {
+                match direction {
+                    Direction::Ascending => places.start = block.end,
+                    Direction::Descending => places.end = block.start,
+                }
+                continue;
+            }
+            is_among_tombstones = stamps_of(&self.leaves[place..=place]).is_some_and(are_past);
+            if is_among_tombstones {
                 continue;
             }
             let is_inner = place > first && place + 1 < after;
@@ -202,6 +212,44 @@ fn partition_near(heads: &[u64], guess: usize, is_before: impl Fn(&u64) -> bool)
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_walk_passes_over_only_old_tombstones_as_leaves_die_revive_split_and_go() {
+        const ROWS: u64 = 3000;
+        let key = |number: u64| [1u64.to_be_bytes(), number.to_be_bytes()].concat();
+        let mut extent = Extent::new(key(0).into(), key(ROWS).into(), Vec::new());
+        let mut model = std::collections::BTreeMap::new();
+        for step in 1..400u64 {
+            let (tombstone, first) = (step.to_be_bytes(), step * step * 7919 % ROWS);
+            let (value, count) = match step % 5 {
+                0 => (None, 70),
+                1 => (Some(&b"a live row"[..]), 1),
+                _ => (Some(&tombstone[..]), 400),
+            };
+            for key in (first..ROWS.min(first + count)).map(key) {
+                extent.set(&key, value);
+                model.insert(key, value.map(<[u8]>::to_vec));
+            }
+            let matters = |value: &[u8]| value.len() > tombstone.len() || value == tombstone;
+            let expected = model
+                .iter()
+                .filter(|it| it.1.as_deref().is_some_and(matters));
+            for direction in [Direction::Ascending, Direction::Descending] {
+                let (mut seen, are_past) = (Vec::new(), |it: Stamps| it.end().0 < step);
+                _ = extent.walk(
+                    (&key(0), &key(ROWS)),
+                    direction,
+                    &are_past,
+                    &mut |key, value| {
+                        seen.extend(matters(value).then(|| key.to_vec()));
+                        ControlFlow::Continue(())
+                    },
+                );
+                seen.sort();
+                assert!(seen.iter().eq(expected.clone().map(|it| it.0)), "{step}");
+            }
+        }
+    }
 
     #[test]
     fn a_search_finds_the_same_place_from_any_guess() {

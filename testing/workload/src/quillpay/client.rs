@@ -70,7 +70,7 @@ impl Client {
     /// Serves tickets until the run ends. Each posting is followed by its share of reads.
     pub async fn serve_tickets(mut self) {
         let cycle = self.run.options.tickets_per_posting();
-        while let Some(ticket) = self.run.schedule.next_ticket().await {
+        while let Some(ticket) = self.run.next_ticket().await {
             let operation = match ticket.number % cycle {
                 0 => Operation::Post(self.run.traffic.posting(ticket.number / cycle)),
                 _ => self.some_read(),

@@ -1,6 +1,7 @@
 //! A run's results, for people and as JSON.
 
 use std::fmt;
+use std::ops::Range;
 
 use anyhow::ensure;
 use indicatif::HumanCount;
@@ -55,15 +56,16 @@ impl SecondReport {
 
 impl Report {
     pub(super) fn new(tally: Tally) -> Self {
-        let mut latency = Histogram::default();
+        let (mut latency, mut reads) = (Histogram::default(), Histogram::default());
         for second in tally.seconds.values() {
             latency.merge(&second.latency);
+            reads.merge(&second.reads);
         }
         let window = &tally.window_ms;
         let seconds = window.end.saturating_sub(window.start).max(1) as f64 / 1000.0;
         let drained = tally.seconds.keys().next_back().map_or(0, |last| last + 1);
         let timeline = window.start / 1000..drained.max(window.end.div_ceil(1000));
-        let reads = tally.reads.percentiles();
+        let reads = reads.percentiles();
         let mut report = Self {
             right: false,
             seconds,
@@ -94,6 +96,12 @@ impl Report {
     /// Combines the reports of two load machines that ran at the same time.
     pub fn merge(mut self, other: Self) -> Self {
         self.tally.merge(&other.tally);
+        Self::new(self.tally)
+    }
+
+    /// The report of what ended in these seconds of the run. Its audits and wrong answers are the whole run's.
+    pub fn during(mut self, seconds: Range<u32>) -> Self {
+        self.tally.narrow(seconds);
         Self::new(self.tally)
     }
 
@@ -191,6 +199,21 @@ mod tests {
         let report = report(&[(DEPOSIT, 100), (DEPOSIT, 8000)]);
         assert_eq!(report.commits_per_second, 1.0 / 3.0);
         assert_eq!(report.latency.max_ms, 8000.0);
+    }
+
+    #[test]
+    fn a_part_of_a_run_has_its_own_rate_gap_and_longest_read() {
+        let read = Operation::Read { account: 1 };
+        let mut operations = [5, 1100, 1300, 2900, 8000].map(|it| (DEPOSIT, it)).to_vec();
+        operations.extend([(read, 1200), (read, 2500)]);
+        let figures = |seconds| {
+            let it = report(&operations).during(seconds);
+            let longest = (it.longest_gap_ms, it.longest_read_ms, it.latency.max_ms);
+            (it.commits_per_second, longest)
+        };
+        assert_eq!(figures(1..2), (2.0, (700, 1200.0, 1300.0)));
+        assert_eq!(figures(2..u32::MAX), (1.0, (5100, 2500.0, 8000.0)));
+        assert_eq!(report(&operations).during(0..u32::MAX), report(&operations));
     }
 
     #[test]

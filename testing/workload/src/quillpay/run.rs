@@ -11,7 +11,8 @@ use tokio::task::JoinSet;
 
 use super::bank::{Bank, claim_run_number};
 use super::client::Client;
-use super::schedule::Schedule;
+use super::pool::Pool;
+use super::schedule::{Schedule, Ticket};
 use super::tally::Tally;
 use super::traffic::{Traffic, split_id};
 use super::transfer::Shown;
@@ -40,6 +41,12 @@ pub struct RunOptions {
     /// [default: a closed loop, in which each client sends as fast as it is answered]
     #[arg(long, value_parser = value_parser!(u64).range(1..=MAX_RATE))]
     pub rate: Option<u64>,
+    // It spares a coordinator a bare acknowledgement for each reply. It is off because a light load
+    // then uses few of the connections, which would weaken a drill. Turn it on where packets are
+    // dear. See journal/fleet-tail.md.
+    /// Reuse the connection that became idle last, as a pool does [default: take them in turn]
+    #[arg(long, requires = "rate")]
+    pub pooled: bool,
     /// How a transfer is written. In one round trip: pipelined, returning, idempotent, ledger,
     /// ledger-cached or wallet. In several: guarded, interactive, read-committed or orm. A list with
     /// commas, or all, is a mix
@@ -108,6 +115,7 @@ pub(super) struct Shared {
     pub options: RunOptions,
     pub traffic: Traffic,
     pub schedule: Schedule,
+    pool: Pool,
     observer: Option<Observer>,
     results: Mutex<Results>,
 }
@@ -158,6 +166,11 @@ impl Run {
         clients.spawn(client(prober).probe());
         for (number, session) in sessions {
             clients.spawn_on(client(session).serve_tickets(), threads.of_client(number));
+        }
+        if shared.options.pooled {
+            let shared = shared.clone();
+            let dealing = async move { shared.pool.deal(&shared.schedule).await };
+            clients.spawn_on(dealing, threads.of_client(0));
         }
         Ok(Self {
             shared,
@@ -219,6 +232,7 @@ impl Shared {
         let record = Record::new(traffic);
         let shared = Self {
             schedule: Schedule::new(now + wait, options.seconds.map(seconds), ticket_rate),
+            pool: Pool::default(),
             results: Mutex::new(Results { tally, record }),
             options,
             traffic,
@@ -232,6 +246,13 @@ impl Shared {
     fn close_window(&self) {
         let window = &mut self.results().tally.window_ms;
         window.end = window.start + self.schedule.end().as_millis() as u64;
+    }
+
+    pub async fn next_ticket(&self) -> Option<Ticket> {
+        match self.options.pooled {
+            true => self.pool.next_ticket().await,
+            false => self.schedule.next_ticket().await,
+        }
     }
 
     pub fn note(&self, event: &Event, wrong_answer: Option<impl fmt::Display>) {

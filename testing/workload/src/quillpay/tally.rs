@@ -31,11 +31,12 @@ impl Counts {
     }
 }
 
-/// The postings that ended within one second.
+/// The operations that ended within one second.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Second {
     pub counts: Counts,
     pub latency: Histogram,
+    pub reads: Histogram,
     /// One bit for each millisecond, set if anything committed in it.
     busy_millis: [u32; 32],
 }
@@ -48,7 +49,6 @@ pub struct Tally {
     pub commits_in_window: u64,
     /// By seconds since 1970.
     pub seconds: BTreeMap<u64, Second>,
-    pub reads: Histogram,
     /// Audits that were completed, right or wrong.
     pub audits: Histogram,
     pub wrong_audits: u64,
@@ -59,16 +59,18 @@ impl Tally {
     /// Counts an operation that ended `ended` after the window began.
     pub fn add(&mut self, event: &Event, ended: Duration) {
         let latency = event.ended - event.due;
+        let ended_ms = self.window_ms.start + ended.as_millis() as u64;
         match (event.operation, event.outcome) {
-            (Operation::Read { .. }, _) => self.reads.record(latency),
+            (Operation::Read { .. }, _) => {
+                let second = self.seconds.entry(ended_ms / 1000).or_default();
+                second.reads.record(latency);
+            }
             (Operation::Audit, Outcome::Acknowledged | Outcome::Wrong) => {
                 self.audits.record(latency);
                 self.wrong_audits += u64::from(event.outcome == Outcome::Wrong);
             }
             (Operation::Audit, _) => {}
-            (Operation::Post(_), _) => {
-                self.add_posting(event, self.window_ms.start + ended.as_millis() as u64);
-            }
+            (Operation::Post(_), _) => self.add_posting(event, ended_ms),
         }
     }
 
@@ -97,14 +99,30 @@ impl Tally {
             let ours = self.seconds.entry(time).or_default();
             ours.counts.add(theirs.counts);
             ours.latency.merge(&theirs.latency);
+            ours.reads.merge(&theirs.reads);
             for (word, theirs) in ours.busy_millis.iter_mut().zip(theirs.busy_millis) {
                 *word |= theirs;
             }
         }
-        self.reads.merge(&other.reads);
         self.audits.merge(&other.audits);
         self.wrong_audits += other.wrong_audits;
         self.wrong_answers.merge(&other.wrong_answers);
+    }
+
+    /// Keeps only the postings and reads that ended in `seconds`, which count from the window's first.
+    /// Audits and wrong answers stay, so no part of a wrong run looks right.
+    pub fn narrow(&mut self, seconds: Range<u32>) {
+        let first = self.window_ms.start / 1000;
+        let kept = first + u64::from(seconds.start)..first + u64::from(seconds.end);
+        let commits_in = |seconds: Range<u64>| -> u64 {
+            let inside = self.seconds.iter().filter(|it| seconds.contains(it.0));
+            inside.map(|it| it.1.counts.commits).sum()
+        };
+        let until_the_end = self.commits_in_window.min(commits_in(0..kept.end));
+        self.commits_in_window = until_the_end.saturating_sub(commits_in(0..kept.start));
+        self.seconds.retain(|time, _| kept.contains(time));
+        let Range { start, end } = self.window_ms;
+        self.window_ms = start.max(kept.start * 1000)..end.min(kept.end * 1000);
     }
 
     pub fn counts(&self) -> Counts {

@@ -10,6 +10,7 @@
 //! A sick node hands over its leads and declines new ones, but votes and follows as before. It leads
 //! if no other can. A wrong verdict therefore costs a handover, and never a promise.
 
+mod lag;
 mod verdict;
 
 use std::cell::{Cell, RefCell};
@@ -199,6 +200,7 @@ impl Health {
         let neighbours: Vec<_> = heard.values().map(|(_, vitals)| *vitals).collect();
         let mut verdict = self.verdict.borrow_mut();
         let was_slow = verdict.sickness().is_some();
+        verdict.set_wide(self.links.round().is_some());
         verdict.observe(sample, step, &neighbours);
         self.commons.set_slowness(verdict.sickness());
         match (was_slow, verdict.sickness()) {

@@ -6,12 +6,14 @@
 //!   neighbour needs far stronger evidence against itself.
 //! - It is not soon forgotten. A node that is slow only while it leads would otherwise take its
 //!   leads back and lose them for ever, so each relapse doubles the wait.
+//! - In a wide cluster, where the rest hardly notice one node's leads, a mere [straggler](super::lag) is slow too.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::lag::Lag;
 use crate::{Delays, Sickness};
 
 /// A node's delays are the medians of this many samples.
@@ -22,6 +24,10 @@ pub const MARGIN: Duration = Duration::from_millis(20);
 const RATIO: u32 = 3;
 /// for this much longer than it does not.
 const SUSTAINED: Duration = Duration::from_millis(1500);
+/// The ratios of mean delays above which a node straggles: as a rule, beside a sick neighbour, and once it is slow.
+const STRAGGLING: f64 = 2.0;
+const STRAGGLING_BESIDE_SICK: f64 = 3.0;
+const STILL_STRAGGLING: f64 = 1.5;
 /// The most that one sample counts for, so that a node that was frozen is not judged on waking.
 const LONGEST_STEP: Duration = Duration::from_millis(500);
 /// How long a node must be as quick as the others before it may lead again: at first, and at most.
@@ -43,6 +49,8 @@ pub struct Verdict {
     samples: VecDeque<Delays>,
     /// The median delay of the neighbours that are well, as last heard.
     usual: Duration,
+    /// Kept only in a wide cluster.
+    lag: Option<Lag>,
     /// Rises while the node is over the limit and falls while it is not, up to [`SUSTAINED`].
     suspicion: Duration,
     /// For how long the node has been quick. While it is well, for how long it has been that.
@@ -53,6 +61,10 @@ pub struct Verdict {
 }
 
 impl Verdict {
+    pub fn set_wide(&mut self, is_wide: bool) {
+        self.lag = is_wide.then(|| self.lag.take().unwrap_or_default());
+    }
+
     /// Takes in a `sample` that comes `step` after the last.
     pub fn observe(&mut self, sample: Delays, step: Duration, neighbours: &[Vitals]) {
         if self.samples.len() == SAMPLES {
@@ -63,6 +75,9 @@ impl Verdict {
         let usual = median(well.map(|it| it.delay));
         // With no neighbour that is well, there is nobody to be slower than.
         self.usual = usual.unwrap_or(self.delays().total());
+        if let Some(lag) = &mut self.lag {
+            lag.observe(sample.total(), usual.unwrap_or(sample.total()));
+        }
         let step = step.min(LONGEST_STEP);
         match self.is_slow {
             true => self.convalesce(step),
@@ -95,11 +110,11 @@ impl Verdict {
     }
 
     fn suspect(&mut self, step: Duration, has_sick_neighbour: bool) {
-        let limit = match has_sick_neighbour {
-            false => self.usual.saturating_mul(RATIO).saturating_add(MARGIN),
-            true => (self.usual.saturating_mul(2 * RATIO)).saturating_add(4 * MARGIN),
+        let (ratio, margin, lag) = match has_sick_neighbour {
+            false => (RATIO, MARGIN, STRAGGLING),
+            true => (2 * RATIO, 4 * MARGIN, STRAGGLING_BESIDE_SICK),
         };
-        self.suspicion = match self.delays().total() > limit {
+        self.suspicion = match self.exceeds(ratio, margin, lag) {
             true => self.suspicion + step,
             false => self.suspicion.saturating_sub(step),
         };
@@ -114,14 +129,18 @@ impl Verdict {
 
     /// The limit is lower than the one for falling ill, so that a node near either stays as it is.
     fn convalesce(&mut self, step: Duration) {
-        let limit = (self.usual.saturating_mul(RATIO - 1)).saturating_add(MARGIN / 2);
-        self.quick_for = match self.delays().total() <= limit {
-            true => self.quick_for + step,
-            false => self.quick_for.saturating_sub(step * RATIO),
+        self.quick_for = match self.exceeds(RATIO - 1, MARGIN / 2, STILL_STRAGGLING) {
+            false => self.quick_for + step,
+            true => self.quick_for.saturating_sub(step * RATIO),
         };
         if Some(self.quick_for) >= self.probation {
             self.change_to(false);
         }
+    }
+
+    fn exceeds(&self, ratio: u32, margin: Duration, lag: f64) -> bool {
+        self.delays().total() > self.usual.saturating_mul(ratio).saturating_add(margin)
+            || self.lag.as_ref().is_some_and(|it| it.exceeds(lag))
     }
 
     fn change_to(&mut self, is_slow: bool) {
@@ -198,6 +217,24 @@ mod tests {
             verdict.observe(sample(ms), STEP + sample(ms).total(), &[well(1)]);
             assert_eq!(verdict.sickness(), None);
         }
+    }
+
+    #[test]
+    fn only_a_wide_cluster_minds_a_straggler_and_none_minds_a_rare_stall() {
+        let is_ever_slow = |is_wide, pattern: &[u64], usual| {
+            let mut verdict = Verdict::default();
+            verdict.set_wide(is_wide);
+            pattern.repeat(50).into_iter().any(|ms| {
+                verdict.observe(sample(ms), STEP, &[well(usual)]);
+                verdict.is_slow
+            })
+        };
+        let (straggler, mut stalled) = ([4, 4, 4, 30, 30], [4; 50]);
+        stalled[..2].fill(5000);
+        assert!(is_ever_slow(true, &straggler, 4));
+        assert!(!is_ever_slow(false, &straggler, 4));
+        assert!(!is_ever_slow(true, &straggler, 12));
+        assert!(!is_ever_slow(true, &stalled, 4));
     }
 
     #[test]

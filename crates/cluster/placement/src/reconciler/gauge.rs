@@ -3,6 +3,9 @@
 //! A split cannot be undone, so a burst, an election or a stall must not cause one. Slots are hashes,
 //! so a shard is expected to get its slots' share of the requests. The gauge reads all shards at the
 //! same moments, and believes only as much of a difference as three readings in four bear out.
+//!
+//! Reports are of slightly different ages, so shards that grow alike seem to differ by what they gain in a
+//! second or two. A difference in size is therefore believed only as far as recent growth does not explain it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -65,25 +68,42 @@ impl Gauge {
         if self.samples.len() == MAX_SAMPLES {
             self.samples.pop_front();
         }
-        self.samples.push_back(now.clone());
+        self.samples.push_back(now);
         if self.since_reading < self.calm {
             return None;
         }
         self.since_reading = Duration::ZERO;
-        Some(self.reading(map, now))
+        let sizes = self.sizes(map).into_iter();
+        let usage = |(bytes, requests_per_second)| Usage {
+            bytes,
+            requests_per_second,
+        };
+        Some(sizes.zip(self.rates(map)).map(usage).collect())
     }
 
-    fn reading(&self, map: &ClusterMap, mut usage: Vec<Usage>) -> Vec<Usage> {
+    fn rates(&self, map: &ClusterMap) -> Vec<f64> {
         let total = |sample: &Vec<Usage>| sample.iter().map(|it| it.requests_per_second).sum();
         let totals: Vec<f64> = self.samples.iter().map(total).collect();
         let [_, usual_total, _] = quartiles(totals.clone());
-        for (place, shard) in map.shards().iter().enumerate() {
+        let rate = |(place, shard): (usize, &ShardInfo)| {
             let samples = self.samples.iter().zip(&totals);
             let shares = samples.map(|(it, total)| it[place].requests_per_second / total.max(1.0));
             let [low, _, high] = quartiles(shares.collect());
-            usage[place].requests_per_second = usual_total * width(shard.slots).clamp(low, high);
-        }
-        usage
+            usual_total * width(shard.slots).clamp(low, high)
+        };
+        map.shards().iter().enumerate().map(rate).collect()
+    }
+
+    /// Each shard's size as of the middle of the last calm.
+    fn sizes(&self, map: &ClusterMap) -> Vec<f64> {
+        let recent = || self.samples.iter().rev().take(SAMPLES_PER_CALM as usize);
+        let totals = recent().map(|sample| sample.iter().map(|it| it.bytes).sum());
+        let [_, total, _] = quartiles(totals.collect());
+        let size = |(place, shard): (usize, &ShardInfo)| {
+            let [low, _, high] = quartiles(recent().map(|it| it[place].bytes).collect());
+            (total * width(shard.slots)).clamp(low, high)
+        };
+        map.shards().iter().enumerate().map(size).collect()
     }
 }
 

@@ -230,3 +230,35 @@ fn a_child_that_loses_a_node_is_kept_until_its_parent_says_how_the_split_ended()
         assert_eq!(watch.map.has_abandoned(child), !has_split_off);
     }
 }
+
+/// What the balancer plans while each of 12 shards gains 10 MB a second, and the first `times` that.
+fn plans_during_a_load(begins_at: usize, times: f64) -> Vec<Change> {
+    let (mut watch, mut plans) = (Watch::of(12), Vec::new());
+    for second in 0..begins_at + 40 {
+        let mut reports = watch.reports();
+        for (node, report) in reports.iter_mut().enumerate() {
+            // The first three are starved.
+            let age = if node < 3 { 1.5 } else { node as f64 / 24.0 };
+            let bytes = (second as f64 - begins_at as f64 - age).max(0.0) * 10e6;
+            for it in &mut report.shards {
+                it.bytes = (bytes * if it.shard == ShardId(0) { times } else { 1.0 }) as u64;
+            }
+        }
+        let load = watch.hear(&reports);
+        plans.extend(crate::balancer::plan(
+            &watch.map,
+            &load,
+            &Settings::default(),
+        ));
+    }
+    plans
+}
+
+#[test]
+fn shards_that_grow_alike_are_left_alone_though_their_reports_differ_in_age() {
+    for begins_at in 0..20 {
+        let plans = plans_during_a_load(begins_at, 1.0);
+        assert!(plans.is_empty(), "from {begins_at} s: {plans:?}");
+        assert!(!plans_during_a_load(begins_at, 2.0).is_empty());
+    }
+}

@@ -182,6 +182,9 @@ impl PendingCommits {
                 call: Call::Posted(link),
             }) = pending.shares.get(tag.part)
         {
+            if let Some(timeline) = &mut pending.timeline {
+                timeline.note_promise(link.address(), self.shared().host.now());
+            }
             let Some(answer) = self.shared().router.heed(*route, link, reply) else {
                 pending.shares[tag.part].call = self.call_in_task(pending, *route, tag);
                 return;
@@ -289,6 +292,9 @@ impl PendingCommits {
 
     fn conclude(&self, record: usize, ending: Ending) {
         let mut pending = self.end(record);
+        if let Some(timeline) = pending.timeline.take() {
+            timeline.log(self.shared().host.now());
+        }
         let echoes = pending.take_echoes();
         pending.queued.answer(match ending {
             Ending::Committed(timestamp) => Ok(WriteSetCommit { timestamp, echoes }),

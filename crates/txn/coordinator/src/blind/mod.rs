@@ -25,6 +25,7 @@ mod outcome;
 mod pending_commit;
 mod proxies;
 mod speculation;
+mod timeline;
 mod wave_leader;
 mod waves;
 mod write_set;

@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 
 use super::job::Queued;
 use super::proxies::{Delegated, Proxies};
+use super::timeline::Timeline;
 use super::write_set::echo_in;
 use crate::commit_driver::{KEEP_ALIVE_TIMEOUT, tell_shards};
 use crate::coordinator::Shared;
@@ -40,6 +41,8 @@ pub struct PendingCommit {
     is_kept_alive: bool,
     /// The locks that it has left to proxies.
     delegated: SmallVec<[Delegated; 1]>,
+    /// Present if it is being timed for the log.
+    pub timeline: Option<Box<Timeline>>,
 }
 
 /// What it has asked of one shard.
@@ -77,6 +80,7 @@ impl PendingCommit {
             echoes: Vec::new(),
             is_kept_alive: false,
             delegated: SmallVec::new(),
+            timeline: None,
         }
     }
 
@@ -101,6 +105,7 @@ impl PendingCommit {
     pub fn begin_scattering(&mut self, serial: u64, routes: &[Route]) {
         let _wait = self.commit.await_promises(routes.iter().map(|it| it.slots));
         self.serial = serial;
+        self.timeline = Timeline::sample(serial, self.since);
         self.shares.reserve(routes.len());
         self.shares.iter_mut().for_each(|it| it.call = Call::Over);
         self.echoes.clear();

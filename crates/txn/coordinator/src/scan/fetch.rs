@@ -345,6 +345,14 @@ async fn fetch(
         return Ok(Fetched::new(selected, rest));
     };
     let scan = &request.verb;
+    if matches!(selected, Selected::Groups(_)) {
+        tracing::debug!(
+            shard = request.route.shard.0,
+            snapshot = read_at.0,
+            in_doubt = in_doubt.len(),
+            "a page of an aggregate"
+        );
+    }
     let mut selected = vec![selected];
     if !in_doubt.is_empty() {
         selected.push(settle(&shared, &sender, &latest, in_doubt, read_at).await?);

@@ -43,9 +43,22 @@ The code did not shrink, as was expected: the node's guess went, but two orders 
 The stories of `diverged_replicas` catch the planted bugs `leave-a-silent-node-unevicted`, `forget-a-quarantine`, `choose-before-all-have-declared`, `look-only-for-a-leader` and `set-aside-a-majority`.
 The model `set_aside` has the mark, the eviction and the silent holders. It has one suspect, and so not the count of a majority.
 
+## When no primary is left to ask
+
+A node learnt that it had diverged only from a primary. If the oracles went on from old disks, and lost their majority before that node returned, the recovery opened its replicas unexamined, and a commit could be half kept.
+
+| option | verdict |
+|---|---|
+| The surviving oracle answers for its history, without a majority | It was the first plan. But the survivor may be the oracle that never saw the second history, and then it has no evidence. |
+| Only the shards log the successions, before they meet a primary | Built next. A story still tore a commit: nodes on old disks held an election, which hid their loss, and never met the primary. |
+| Only the data nodes note them, as they start | A node that keeps running can abort a commit in the second history with no restart. |
+| Hold every replica against every other's records | An idle shard may keep the successions of a history that it met and never relied on, and would then accuse all the others. |
+| **All three keep them, and `recover` goes by the latest** | Chosen. That is the check which a primary would have made, so the model `histories` stands. It costs each shard one command at an election of the oracles, of about 25 bytes for each earlier one. |
+
+There is a story for each of the three witnesses, with a planted bug, and one in which a node has only missed elections. "The latest" is by the primaries' clocks, so oracles that come back from old disks
+with their clocks set back as well can still defeat it. The new command waits for cluster version 8. No node can be away while that is finalized, so no earlier fork can be outstanding then.
+
 ## What remains
 
-- A node learns that it has diverged from a primary oracle. If the oracles go on from old disks and then lose their majority before that node returns, and it is started for that recovery, it opens its replicas unexamined.
-  Guarantees says to leave it off. To close this, the surviving oracle would have to answer for its history without a majority.
 - A change that stands is still listed once the shard has forgotten that version of its row.
 - A prepare within two seconds of the moment at which running oracles' disks were copied has a ticket that both histories reserved. That disk is just what a power cut could have left.

@@ -16,6 +16,7 @@ use crate::cores::{Cores, Parts};
 use crate::follower::Follower;
 use crate::format_mark::Marker;
 use crate::founding::Notary;
+use crate::histories;
 use crate::holdings::DataHoldings;
 use crate::identity::{Identity, claim_store};
 use crate::incarnation::SavedIncarnation;
@@ -211,6 +212,7 @@ impl Assembly {
         let marker = Marker::serve(host, &self.server, reporter, disk.format.clone())?;
         let incarnation = self.incarnation(&disk)?;
         let register = self.register(&disk, false)?;
+        histories::serve_for_oracle(server, &disk, config.settings.oracle.window)?;
         let notary = self.notary(&disk, identity)?;
         let map_replica = MapReplica::serve(host, links, server, reporter, config.oracles());
         let maps = map_replica.clone();
@@ -342,6 +344,11 @@ impl Assembly {
         let register = self.register(&disk, identity.is_none())?;
         let set_aside = self.set_aside(&disk)?;
         let quarantine = Quarantine::serve(host, &self.server, reporter, &disk)?;
+        let opened = histories::serve_for_shards(
+            &self.server,
+            disk.clone(),
+            self.config.settings.oracle.window,
+        );
         let reliance = report_reliance(&disk, reporter)?;
         let saved_positions = SavedPositions::load(disk.log.clone(), reporter)?;
         let (placement, mut saved) = self.join_with(&disk, identity, &incarnation).await?;
@@ -355,11 +362,17 @@ impl Assembly {
         let oracle = oracle_membership::oracle_client(host, links, &placement);
         let witnessed = self.await_witness(&oracle, &disk, reliance).await;
         (quarantine.pass(host, &placement, &mut saved, &set_aside, &witnessed)).await?;
+        if let Witnessed::UpTo(recorded) = &witnessed
+            && placement.map().cluster_version() >= base::ClusterVersion::V8
+        {
+            histories::save_successions(&*disk.log, &recorded.successions).await?;
+        }
         self.review(&set_aside)?;
         host.spawn(saved_positions.keep_up(host.clone(), reporter.clone()));
 
         let id = placement.membership().node;
         disk.store = rowcache::over(host, disk.store, self.config.settings.rows.clone());
+        opened.get_or_init(|| disk.clone());
         incarnation.note_replicas();
         let on_disk = multiraft::groups_on_disk(&disk)?.into_iter();
         let on_disk = Vec::from_iter(on_disk.filter_map(GroupId::shard));

@@ -119,6 +119,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::SetAsideDiscards => Bodies::request::<shard::AskSetAsideDiscards>(),
         Method::SetAsideListed => Bodies::request::<shard::NoteListed>(),
         Method::Detain => Bodies::request::<crate::quarantine::Detain>(),
+        Method::Histories => Bodies::request::<crate::histories::AskHistories>(),
         Method::Release => Bodies::request::<crate::quarantine::Release>(),
         Method::Discards => Bodies::request::<shard::AskDiscards>(),
         Method::UnconfirmedTimestamps => oracle::fuzz::UNCONFIRMED_TIMESTAMPS,

@@ -23,6 +23,7 @@ mod format_mark;
 mod founding;
 mod front;
 pub mod fuzz;
+mod histories;
 mod holdings;
 mod identity;
 mod incarnation;

@@ -7,7 +7,7 @@
 //! a holder that is silent may yet return. So it decides nothing, and has no timer:
 //!
 //! 1. As it starts, it finds that the oracles lack a commit, a ticket or a version of the map that it has.
-//!    It is then a *suspect*, and waits.
+//!    It is then a *suspect*, and waits. If the oracles have no primary to ask, `recover` finds that out for it.
 //! 2. `recover` sends it [`Detain`], and it saves a mark. From then on it stays a suspect across restarts,
 //!    though the recovery erases the oracles' evidence.
 //! 3. `recover` sends it [`Release`], which names the shards that go on from the suspects' replicas. It sets
@@ -83,7 +83,7 @@ pub(crate) struct Quarantine {
     /// The first choice that has reached this boot.
     release: OnceCell<Release>,
     is_released: Signal,
-    /// The node is opening its replicas, and takes no more marks.
+    /// The node is opening its replicas, so a mark can close them only by a restart.
     is_over: Cell<bool>,
     /// The shards that have prepared under a ticket which the oracles never issued. The lost history may
     /// have committed that transaction, so they are set aside to be listed, even if they are opened too.
@@ -113,23 +113,33 @@ impl Quarantine {
         let (host, own) = (host.clone(), this.clone());
         server.serve(move |order: Detain| {
             let (host, own) = (host.clone(), own.clone());
-            async move { host.or_halt(own.save_mark(order).await) }
+            async move { host.or_halt(own.save_mark(&host, order).await) }
         });
         let own = this.clone();
         server.on_request(move |order: Release, responder| responder.reply(&own.take(order)));
         Ok(this)
     }
 
-    async fn save_mark(&self, Detain { boot, parted }: Detain) -> Result<bool, DiskError> {
+    async fn save_mark(
+        &self,
+        host: &Host,
+        Detain { boot, parted }: Detain,
+    ) -> Result<bool, DiskError> {
         if boot != self.reporter.boot() {
             return Ok(false);
         }
-        if !self.is_over.get() && self.release.get().is_none() {
+        if self.release.get().is_none() {
             // An earlier mark stands, since the names of the copies that are set aside follow from it.
             let moment = (self.mark.get().or(parted)).unwrap_or(self.own_estimate.get());
             self.mark.set(Some(moment));
             self.write(LogChange::SetRecord(codec::encode(&moment).into()))
                 .await?;
+            if self.is_over.get() && self.release.get().is_none() {
+                tracing::warn!(
+                    "restarting, since `ledgerline recover` has found that its replicas have diverged"
+                );
+                host.restart();
+            }
         }
         Ok(true)
     }

@@ -27,6 +27,7 @@ pub fn groups_on_disk(disk: &Disk) -> Result<Vec<GroupId>, DiskError> {
         GroupId::POSITIONS,
         GroupId::REINSTATEMENTS,
         GroupId::SET_ASIDE,
+        GroupId::SUCCESSIONS,
     ];
     groups.retain(|group| !corners.contains(group));
     (disk.store).scan(GroupId::NODE, Space::Local, &[], None, &mut |key, _| {

@@ -35,6 +35,7 @@ mod protocol;
 mod receipts;
 mod server;
 mod successions;
+mod timeline;
 
 use std::time::Duration;
 
@@ -52,6 +53,7 @@ pub use machine::forced_recovery_commands;
 pub use multiraft::Position;
 pub use server::{Gauge, serve};
 pub use successions::{Reliance, Succession};
+pub use timeline::Timeline;
 
 /// A timestamp, and the state of the schema at that time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

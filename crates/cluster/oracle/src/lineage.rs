@@ -73,6 +73,10 @@ impl Lineage {
         self.terms.back().copied()
     }
 
+    pub fn all(&self) -> impl Iterator<Item = TermId> {
+        self.terms.iter().copied()
+    }
+
     pub fn has(&self, term: TermId) -> bool {
         self.terms.binary_search(&term).is_ok()
     }

@@ -17,6 +17,7 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::time::Duration;
 
 use base::{GroupId, Term, Timestamp, codec};
 use multiraft::Position;
@@ -30,7 +31,7 @@ use crate::{PrimaryId, Recorded};
 const MAX_SUCCESSIONS: usize = 1024;
 
 /// What a data node's shards have taken from the oracles.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reliance {
     /// A committed entry of the oracle's log.
     pub position: Option<Position>,
@@ -52,27 +53,41 @@ pub struct Succession {
     pub resumed: Timestamp,
 }
 
-fn is_ruled_out(
-    successions: &[Succession],
-    Reliance {
-        position, issued, ..
-    }: Reliance,
-) -> bool {
-    // A primary that issued nothing binds no successor, whose clock may be behind its own.
-    let mut resumed = Timestamp(u64::MAX);
-    successions.iter().rev().any(|succession| {
-        resumed = resumed.min(succession.resumed);
-        position.is_some_and(|it| it.term < succession.term && it.index > succession.inherited)
-            || succession.ceiling < issued && issued <= resumed
-    })
+impl Succession {
+    /// Those of a log's successions that can rule a history out. The first may follow a forced recovery, which
+    /// has dealt with all that came before.
+    pub(crate) fn binding(all: &[Self]) -> &[Self] {
+        all.get(1..).unwrap_or_default()
+    }
+
+    /// A moment up to which the log that has this succession holds every commit of the primary before it.
+    /// That one logged its ceiling at most a `window` ahead, and every lost decision came after that entry.
+    pub(crate) fn last_sure_moment(self, window: Duration) -> Timestamp {
+        // The second window is slack, for requests that were waiting for that entry.
+        self.ceiling - window * 2
+    }
+}
+
+impl Reliance {
+    /// Whether a log with these `successions`, oldest first, has lost this position or timestamp.
+    pub(crate) fn is_ruled_out_by(self, successions: &[Succession]) -> bool {
+        // A primary that issued nothing binds no successor, whose clock may be behind its own.
+        let mut resumed = Timestamp(u64::MAX);
+        successions.iter().rev().any(|succession| {
+            resumed = resumed.min(succession.resumed);
+            let is_cut_off =
+                |it: Position| it.term < succession.term && it.index > succession.inherited;
+            self.position.is_some_and(is_cut_off)
+                || succession.ceiling < self.issued && self.issued <= resumed
+        })
+    }
 }
 
 impl Recorded {
     /// Whether the oracles have lost the position or the timestamp of `reliance`, which must be older
     /// than this summary.
     pub fn has_lost(&self, reliance: Reliance) -> bool {
-        // The first may follow a forced recovery, which has dealt with all that came before.
-        is_ruled_out(self.successions.get(1..).unwrap_or_default(), reliance)
+        reliance.is_ruled_out_by(Succession::binding(&self.successions))
             || reliance.position > Some(self.oracle)
     }
 }
@@ -137,15 +152,11 @@ mod tests {
             resumed: Timestamp(resumed),
         });
         let is_lost = |issued| {
-            let (position, issued, primary) = (None, Timestamp(issued), None);
-            is_ruled_out(
-                &successions,
-                Reliance {
-                    position,
-                    issued,
-                    primary,
-                },
-            )
+            let reliance = Reliance {
+                issued: Timestamp(issued),
+                ..Reliance::default()
+            };
+            reliance.is_ruled_out_by(&successions)
         };
         assert_eq!([50, 55, 70].map(is_lost), [false, true, false]);
     }

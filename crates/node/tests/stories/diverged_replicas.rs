@@ -11,7 +11,7 @@ use simhost::Fate;
 use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, Recover, node, tell, tell_catching};
 use crate::cold_copies::Copies;
 use crate::format::describe;
-use crate::last_copy::{RESOLVING, count};
+use crate::last_copy::{RESOLVING, add_to_every_row, count};
 use crate::two_maps::{
     Parting, assert_lists_each_row_once, assert_serves, commit_once_more, go_on_without_a_commit,
     leave_a_commit_to_one_copy, recover,
@@ -20,11 +20,11 @@ use crate::whole_books::fill_two_shards;
 
 const A_MOMENT: Duration = Duration::from_secs(2);
 
-/// From now on, each request of these methods is lost if it is from or to one of the `nodes`.
+/// From now on, each request or message of these methods is lost if it is from or to one of the `nodes`.
 pub fn lose_requests(cluster: &Cluster<'_>, methods: &'static [Method], nodes: &[&'static str]) {
     let nodes = nodes.to_vec();
     cluster.sim.network().intercept(move |frame| {
-        let is_lost = |label| matches!(label, Label::Request(it, _) if methods.contains(&it));
+        let is_lost = |label| matches!(label, Label::Request(it, _) | Label::Message(it) if methods.contains(&it));
         let is_theirs = nodes.contains(&frame.to) || nodes.contains(&frame.from);
         match is_theirs && rpc::labels(frame.bytes).any(is_lost) {
             true => Fate::Lose,
@@ -108,6 +108,120 @@ fn a_node_that_was_down_while_two_oracles_were_given_up_is_refused() {
         cluster.admin().go_back(|_| true).await.unwrap();
         assert_is_refused_with_its_disk_unchanged(cluster, DATA[0]).await;
         assert_eq!(count(cluster).await, [20, 20]);
+    });
+}
+
+/// Who is left to show that the oracles went on from old disks.
+#[derive(Clone, Copy, PartialEq)]
+enum Evidence {
+    /// The last oracle went back with the other two, and no shard has acted since.
+    Oracle,
+    /// The last oracle was down throughout, and shard 0's nodes have only started.
+    DataNodes,
+}
+
+/// Shard 1's nodes have half of a commit whose other half is lost. They return only once two oracles are gone,
+/// so that no primary can tell them so. `recover` must find them, and discard that half.
+async fn lose_the_primary_before_diverged_nodes_return(
+    cluster: &Cluster<'_>,
+    evidence: Evidence,
+    were_paused: bool,
+) {
+    let [old, whole] = fill_two_shards(cluster).await;
+    cluster.sim.sleep(A_WHILE / 2).await;
+    let before = count(cluster).await;
+    let oracles = &ORACLES[..2 + usize::from(evidence == Evidence::Oracle)];
+    let copies = Copies::take(cluster, &[oracles, &old].concat()).await;
+    commit_once_more(cluster).await;
+    cluster.crash(&ORACLES);
+    match were_paused {
+        true => whole.iter().for_each(|it| cluster.machine(it).pause()),
+        false => cluster.crash(&whole),
+    }
+    copies.put_back(cluster).await;
+    cluster.settled().await;
+    let _shard_1_still_waits = cluster.admin().vouch_for_all().await;
+    cluster.sim.sleep(RESOLVING).await;
+    cluster.crash(&ORACLES[..2]);
+    cluster.machine(ORACLES[2]).cut_power();
+    cluster.start(&ORACLES[2..]);
+    match were_paused {
+        true => whole.iter().for_each(|it| cluster.machine(it).resume()),
+        false => cluster.start(&[whole, old].concat()),
+    }
+    cluster.settled().await;
+    let mut plan = cluster.admin().go_back(|_| true).await;
+    // Nodes that are found with their replicas open restart, and the operator's word does not outlast that.
+    if were_paused && plan.is_err() {
+        plan = cluster.admin().go_back(|_| true).await;
+    }
+    plan.unwrap();
+    assert_eq!(count(cluster).await, before);
+}
+
+#[test]
+fn the_last_oracles_disk_shows_which_nodes_have_diverged() {
+    for were_paused in [false, true] {
+        tell_catching(&["compare-no-histories"], async |cluster| {
+            lose_the_primary_before_diverged_nodes_return(cluster, Evidence::Oracle, were_paused)
+                .await;
+        });
+    }
+}
+
+#[test]
+fn data_nodes_show_which_nodes_have_diverged_when_no_oracles_disk_can() {
+    tell_catching(&["start-without-noting-the-successions"], async |cluster| {
+        lose_the_primary_before_diverged_nodes_return(cluster, Evidence::DataNodes, false).await;
+    });
+}
+
+/// Shard 0's nodes never restart. They miss a commit's finish, and the second history aborts it. Shard 1 has
+/// finished it, and the last oracle knows only that history.
+#[test]
+fn a_shard_that_went_on_shows_which_nodes_have_diverged() {
+    tell_catching(&["leave-successions-out-of-the-shards"], async |cluster| {
+        let [running, away] = fill_two_shards(cluster).await;
+        cluster.sim.sleep(A_WHILE / 2).await;
+        let before = count(cluster).await;
+        let copies = Copies::take(cluster, &ORACLES[..2]).await;
+        count(cluster).await;
+        lose_requests(cluster, &[Method::Finish, Method::AskDecisions], &running);
+        add_to_every_row(cluster).await;
+        cluster.sim.sleep(Duration::from_millis(150)).await;
+        cluster.crash(&[&away[..], &ORACLES, &["coordinator-1"]].concat());
+        deliver_everything(cluster);
+        copies.put_back(cluster).await;
+        cluster.settled().await;
+        let _shard_1_still_waits = cluster.admin().vouch_for_all().await;
+        cluster.sim.sleep(A_WHILE).await;
+        cluster.crash(&ORACLES[..2]);
+        cluster.start(&[&away[..], &ORACLES[2..]].concat());
+        cluster.settled().await;
+        let plan = cluster.admin().go_back(|_| true).await.unwrap();
+        assert_eq!(count(cluster).await, before);
+        assert_eq!(Vec::from_iter(plan.suspects), away);
+    });
+}
+
+/// The shards have logged two successions, which must not count against a node that only missed them.
+#[test]
+fn a_node_that_only_missed_elections_is_no_suspect_when_the_oracles_are_lost() {
+    tell(async |cluster| {
+        let [away, _] = fill_two_shards(cluster).await;
+        cluster.crash(&away[..1]);
+        for _ in 0..2 {
+            cluster.start(&ORACLES);
+            cluster.settled().await;
+            commit_once_more(cluster).await;
+        }
+        let before = count(cluster).await;
+        cluster.crash(&ORACLES[..2]);
+        cluster.start(&away[..1]);
+        cluster.settled().await;
+        let plan = cluster.admin().go_back(|_| true).await.unwrap();
+        assert!(plan.suspects.is_empty() && !plan.has_forked, "{plan:?}");
+        assert_eq!(count(cluster).await, before);
     });
 }
 

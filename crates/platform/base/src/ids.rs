@@ -109,6 +109,8 @@ impl GroupId {
     /// Not a Raft group: the corner of the store where a data node keeps a lost history's copies, and
     /// that of the log where it notes that its replicas are in quarantine.
     pub const SET_ASIDE: Self = Self(7);
+    /// Not a Raft group: the corner of the log where a data node notes which primaries the oracles had had as it started.
+    pub const SUCCESSIONS: Self = Self(8);
     const FIRST_SHARD: u32 = 16;
 
     /// What `ledgerline status` calls it.

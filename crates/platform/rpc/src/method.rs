@@ -126,6 +126,7 @@ pub enum Method {
     SetAsideListed = 158,
     Detain = 231,
     Release = 232,
+    Histories = 239,
 
     // From an operator who finalizes an upgrade: to each node with a disk, and then to the map's leader.
     MarkFormat = 79,
@@ -214,6 +215,7 @@ impl Method {
                 | Self::SetAsideListed
                 | Self::Detain
                 | Self::Release
+                | Self::Histories
         )
     }
 

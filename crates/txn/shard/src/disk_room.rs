@@ -57,6 +57,7 @@ impl Command {
             | Self::Resolve(_)
             | Self::KeepTail
             | Self::Met(_)
+            | Self::Successions
             | Self::Split(
                 Step::Found(_)
                 | Step::Pause(_)

@@ -34,6 +34,7 @@ mod dispatch;
 mod fused_batch;
 pub mod fuzz;
 pub mod gc;
+mod history;
 pub mod inspect;
 mod inspection;
 #[cfg(test)]
@@ -56,6 +57,7 @@ mod wide_rows;
 use std::time::Duration;
 
 pub use deadlock::serve_deadlock_detector;
+pub use history::History;
 pub use mvcc::versions::{Version, Versions};
 pub use reliance::{
     primaries_met, reliance_of, resolved_in_logs, resolved_on_disk, tickets_in_doubt,

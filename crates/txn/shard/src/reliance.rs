@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use base::{GroupId, ShardId, Term, Timestamp, codec};
-use oracle::{Position, PrimaryId, Reliance, Ticket};
+use oracle::{PrimaryId, Reliance, Ticket};
 use protocol::Outcome;
 use serde::de::DeserializeOwned;
 use storage::{Disk, DiskError, Space};
@@ -25,9 +25,12 @@ pub fn reliance_of(disk: &Disk) -> Result<BTreeMap<GroupId, Reliance>, DiskError
 }
 
 /// An entry that the shard never commits counts too: what it says of the oracles was true.
-fn reliance_of_shard(disk: &Disk, group: GroupId) -> Result<Reliance, DiskError> {
-    let mut position: Option<Position> = saved(disk, group, ORACLE_POSITION)?;
-    let mut issued: Timestamp = saved(disk, group, LAST_COMMIT)?;
+pub(crate) fn reliance_of_shard(disk: &Disk, group: GroupId) -> Result<Reliance, DiskError> {
+    let Reliance {
+        mut position,
+        mut issued,
+        ..
+    } = stored_reliance(disk, group)?;
     multiraft::visit_unsaved_entries(disk, group, |commands| {
         let mut next = ControlFlow::Continue(());
         for mut command in commands.iter().rev().copied() {
@@ -46,6 +49,15 @@ fn reliance_of_shard(disk: &Disk, group: GroupId) -> Result<Reliance, DiskError>
         position,
         issued,
         primary: met.and_then(|it| it.relied_on(position)),
+    })
+}
+
+/// What the store alone shows of it, less the primary.
+pub(crate) fn stored_reliance(disk: &Disk, group: GroupId) -> Result<Reliance, DiskError> {
+    Ok(Reliance {
+        position: saved(disk, group, ORACLE_POSITION)?,
+        issued: saved(disk, group, LAST_COMMIT)?,
+        primary: None,
     })
 }
 
@@ -99,19 +111,7 @@ pub fn tickets_in_doubt(disk: &Disk, group: GroupId) -> Result<BTreeSet<Ticket>,
 
 /// The primaries that a shard has met, with their terms, newest first.
 pub fn primaries_met(disk: &Disk, group: GroupId) -> Result<Vec<(PrimaryId, Term)>, DiskError> {
-    let mut stored = Vec::new();
-    let (start, end) = ([MET_EARLIER], [MET_EARLIER + 1]);
-    (disk.store).scan(group, Space::State, &start, Some(&end), &mut |_, met| {
-        stored.push(codec::decode(met));
-        ControlFlow::Continue(())
-    })?;
-    stored.retain(|_| !base::planted!("recall-few-primaries"));
-    let mut all: Vec<(PrimaryId, Term)> = stored.into_iter().collect::<Result<_, _>>()?;
-    all.extend(
-        saved::<Option<Met>>(disk, group, MET)?
-            .into_iter()
-            .flat_map(Met::line),
-    );
+    let mut all = stored_primaries(disk, group)?;
     multiraft::visit_unsaved_entries(disk, group, |commands| {
         for mut command in commands.iter().copied() {
             if let Command::Met(met) = codec::take(&mut command)? {
@@ -122,6 +122,24 @@ pub fn primaries_met(disk: &Disk, group: GroupId) -> Result<Vec<(PrimaryId, Term
     })?;
     all.sort_by_key(|&(primary, term)| Reverse((term, primary)));
     all.dedup();
+    Ok(all)
+}
+
+/// Those that the store alone shows, in no order.
+pub(crate) fn stored_primaries(
+    disk: &Disk,
+    group: GroupId,
+) -> Result<Vec<(PrimaryId, Term)>, DiskError> {
+    let mut stored = Vec::new();
+    let (start, end) = ([MET_EARLIER], [MET_EARLIER + 1]);
+    (disk.store).scan(group, Space::State, &start, Some(&end), &mut |_, met| {
+        stored.push(codec::decode(met));
+        ControlFlow::Continue(())
+    })?;
+    stored.retain(|_| !base::planted!("recall-few-primaries"));
+    let mut all: Vec<(PrimaryId, Term)> = stored.into_iter().collect::<Result<_, _>>()?;
+    let last: Option<Met> = saved(disk, group, MET)?;
+    all.extend(last.into_iter().flat_map(Met::line));
     Ok(all)
 }
 
@@ -176,7 +194,7 @@ fn last_unsaved<T>(
     Ok(found)
 }
 
-fn saved<T: DeserializeOwned + Default>(
+pub(crate) fn saved<T: DeserializeOwned + Default>(
     disk: &Disk,
     group: GroupId,
     key: u8,

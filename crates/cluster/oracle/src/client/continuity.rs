@@ -69,9 +69,6 @@ impl Client {
 
     /// A moment up to which the oracles' log has the same commits as the history in which a shard `met`
     /// these primaries, newest first. It is zero if the log names none of them.
-    ///
-    /// The last primary of both logged its ceiling at most a `window` ahead, and every lost decision came
-    /// after that entry. Its successor in this log issued nothing below that ceiling.
     pub async fn last_moment_shared(
         &self,
         met: &[(PrimaryId, Term)],
@@ -81,8 +78,7 @@ impl Client {
             if self.successor_of(Some(primary)).await?.is_some() {
                 let mut successions = self.recorded().await?.successions.into_iter();
                 let next = successions.find(|it| it.term > term);
-                // The second window is slack, for requests that were waiting for that entry.
-                return Ok(next.map_or(Timestamp::ZERO, |it| it.ceiling - window * 2));
+                return Ok(next.map_or(Timestamp::ZERO, |it| it.last_sure_moment(window)));
             }
         }
         Ok(Timestamp::ZERO)

@@ -24,6 +24,8 @@ pub(super) struct Scene<'a> {
     pub lost_maps: Option<LostMaps>,
     /// The fence names the oracle as a last copy, so data nodes start without asking it about their history.
     pub is_oracle_fenced: bool,
+    /// The fence notes that two histories have parted.
+    pub is_fork_noted: bool,
 }
 
 impl<'a> Scene<'a> {
@@ -43,6 +45,7 @@ impl<'a> Scene<'a> {
             last_copies: Vec::new(),
             lost_maps,
             is_oracle_fenced: incarnation.last_copies.contains_key(&GroupId::ORACLE),
+            is_fork_noted: incarnation.fork().is_some(),
         };
         let is_clear = |it: &Finding<'_>| it.prognosis != Prognosis::Unclear;
         let sees_shards =

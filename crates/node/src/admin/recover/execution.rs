@@ -12,6 +12,7 @@ use placement::{ClusterMap, Finding, Incarnation, LostMaps, NodeInfo, Prognosis,
 
 use super::diagnosis::{Scene, is_sending_rows_to_a_child};
 use super::fence::Fence;
+use super::fork::Diverged;
 use super::moment::{self, Judgement};
 use super::overlap::Overlaps;
 use super::suspects::Suspect;
@@ -197,7 +198,19 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
         }
         scene.check_witnesses()?;
         if fork::is_reported(scene.survey) {
-            return self.take_in_a_fork(scene, fence).await.map(|()| false);
+            if let Some(moment) = fork::find(scene.survey, fence).await {
+                self.take_in_a_fork(scene, fence, moment, &[]).await?;
+            }
+            return Ok(false);
+        }
+        if scene.must_compare_histories() {
+            let Some(Diverged { nodes, moment }) = fork::compare(scene, fence).await else {
+                return Ok(false);
+            };
+            if let Some(moment) = moment {
+                self.take_in_a_fork(scene, fence, moment, &nodes).await?;
+                return Ok(false);
+            }
         }
         if !scene.has_suspects() && scene.awaits_old_copies(&self.done, is_late)? {
             return Ok(false);
@@ -258,28 +271,30 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
                 .is_some_and(|it| !it.is_empty())
     }
 
+    /// The histories parted just after this `moment`. The `unaware` nodes have the lost one, and cannot tell.
     async fn take_in_a_fork(
         &mut self,
         scene: &Scene<'_>,
         fence: &mut Fence,
+        moment: Timestamp,
+        unaware: &[&Report],
     ) -> Result<(), RecoverError> {
-        let Some(moment) = fork::find(scene.survey, fence).await else {
-            return Ok(());
-        };
         let is_gone =
             moment == Timestamp::ZERO || scene.reports().any(|it| moment < it.timeline.horizon);
         if is_gone && matches!(self.later, Later::Discard(_)) {
             return Err(RecoverError::NoSharedMoment);
         }
-        let plan = RecoveryPlan {
+        let mut plan = RecoveryPlan {
             has_forked: true,
             likely_cut: (!is_gone).then(|| scene.likely_cut_after_a_fork(moment)),
             ..scene.plan()
         };
+        (plan.suspects).extend(unaware.iter().map(|it| it.profile.name.clone()));
         if self.agreed.add(plan, &mut self.confirm)? {
             self.renew_timeout();
         } else if scene.is_map_led() {
-            if self.evict(scene).await && detain_suspects(scene, fence, Some(moment)).await {
+            let suspects = Vec::from_iter(scene.suspects().chain(unaware.iter().copied()));
+            if self.evict(scene).await && detain(suspects, fence, Some(moment)).await {
                 fork::note(scene.survey, fence, &scene.findings[1], moment).await;
             }
         } else {
@@ -311,7 +326,7 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
             let ends =
                 (scene.last_copies.iter()).map(|(it, node)| (it.group, scene.end_of(it, node)));
             let may_go_on = self.evict(scene).await
-                && detain_suspects(scene, fence, fence.incarnation().fork()).await
+                && detain(scene.suspects(), fence, fence.incarnation().fork()).await
                 && fence.raise(survey, ends.collect()).await;
             if !may_go_on {
                 return;
@@ -455,11 +470,15 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
 }
 
 /// Has each suspect save that it is one. Returns whether all have, so that the evidence may be erased.
-async fn detain_suspects(scene: &Scene<'_>, fence: &Fence, parted: Option<Timestamp>) -> bool {
+async fn detain<'a>(
+    suspects: impl IntoIterator<Item = &'a Report>,
+    fence: &Fence,
+    parted: Option<Timestamp>,
+) -> bool {
     let detain = |node: &Report| {
         let (boot, link) = (node.boot, fence.links.to(&node.profile.address));
         link.call(&Detain { boot, parted }, TIMEOUT)
     };
-    let answers = join_all(scene.suspects().map(detain)).await;
+    let answers = join_all(suspects.into_iter().map(detain)).await;
     answers.into_iter().all(|it| it == Ok(true))
 }

@@ -3,15 +3,21 @@
 //! The oracles went on from old disks while those nodes were away, so the cluster has two histories.
 //! Neither is whole, and both are discarded back to the last moment that they share.
 //!
-//! The oracles' groups have leaders. Each is treated as a last copy all the same, though no member is given
-//! up, so that its terms and timestamps leap past those of both histories.
+//! If the oracles' groups have leaders, the nodes find that out by themselves. Each group is treated as a last
+//! copy all the same, though no member is given up, so that its terms and timestamps leap past those of both
+//! histories. If they have none, the nodes are [compared](compare) before anything is erased.
 
 use base::{GroupId, Timestamp};
+use futures_util::future::try_join_all;
 use multiraft::{Position, TERMS_LEAPT};
+use oracle::Timeline;
 use placement::messages::TIMEOUT;
 use placement::{ClusterMap, Finding, Incarnation, Prognosis, Report, Role, Survey};
+use shard::History;
 
+use super::diagnosis::Scene;
 use super::fence::Fence;
+use crate::histories::AskHistories;
 use crate::positions::{AskFork, ORACLES_ARE_BEHIND};
 
 /// The data nodes that refuse to start, since they have another history.
@@ -31,6 +37,43 @@ pub(super) async fn find(survey: &Survey, fence: &Fence) -> Option<Timestamp> {
         moments.push(link.call(&AskFork, TIMEOUT * 60).await.ok()??);
     }
     moments.into_iter().min()
+}
+
+/// Data nodes that have another history than the rest, by their replicas' own evidence.
+pub(super) struct Diverged<'a> {
+    pub nodes: Vec<&'a Report>,
+    /// The last moment that all histories share, which is zero if that cannot be told.
+    pub moment: Option<Timestamp>,
+}
+
+/// Holds each data node that answers against the latest history that any disk knows. `None` if one has not said.
+pub(super) async fn compare<'a>(scene: &Scene<'a>, fence: &Fence) -> Option<Diverged<'a>> {
+    let keepers = scene
+        .map
+        .members()
+        .filter(|it| it.role != Role::Coordinator && !scene.map.has_removed(it.id));
+    let nodes = Vec::from_iter(keepers.filter_map(|it| scene.survey.of(it)));
+    let ask =
+        |node: &&Report| (fence.links.to(&node.profile.address)).call(&AskHistories, TIMEOUT * 60);
+    let answers = try_join_all(nodes.iter().map(ask)).await.ok()?;
+    let window = answers.iter().map(|it| it.window).max().unwrap_or_default();
+    let timelines = answers.iter().flat_map(|it| {
+        it.shards
+            .iter()
+            .map(History::timeline)
+            .chain(it.timelines.clone())
+    });
+    let latest = Timeline::latest(timelines.collect());
+    let forks = Vec::from_iter(nodes.into_iter().zip(&answers).filter_map(|(node, own)| {
+        let forks = own
+            .shards
+            .iter()
+            .filter_map(|it| it.fork_from(&latest, window));
+        Some((node, forks.min()?))
+    }));
+    let moment = forks.iter().map(|it| it.1).min();
+    let nodes = forks.into_iter().map(|it| it.0).collect();
+    Some(Diverged { nodes, moment })
 }
 
 /// Raises a fence that notes the `moment`. Behind it the dissenters start.

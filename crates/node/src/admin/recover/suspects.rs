@@ -111,8 +111,19 @@ impl<'a> Scene<'a> {
     /// Whether nothing may be done until such a node has started. Without the oracle none can start, so
     /// that is recovered first.
     pub(super) fn awaits_a_declaration(&self) -> bool {
-        let can_start = self.is_oracle_fenced || self.findings[1].prognosis == Prognosis::Led;
-        self.has_suspects() && can_start && self.is_any_undeclared()
+        let has_primary = self.findings[1].prognosis == Prognosis::Led;
+        // A node that was marked while there was no primary shows that only once it has got further.
+        let may_have_suspects = self.has_suspects() || self.is_fork_noted && !has_primary;
+        may_have_suspects && (self.is_oracle_fenced || has_primary) && self.is_any_undeclared()
+    }
+
+    /// Whether the data nodes are about to be let start with no primary to say which of them have diverged.
+    pub(super) fn must_compare_histories(&self) -> bool {
+        !self.is_oracle_fenced
+            && self.is_map_led()
+            && self.findings[1].prognosis != Prognosis::Led
+            && self.map.cluster_version() >= ClusterVersion::V8
+            && !base::planted!("compare-no-histories")
     }
 
     /// Refuses a suspect of release 0.4.1, which would choose for itself.

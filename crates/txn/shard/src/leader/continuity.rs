@@ -10,8 +10,8 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use base::{Signal, Term, TxnId};
-use oracle::{Continuation, Position, PrimaryId, Reliance, Unavailable};
+use base::{ClusterVersion, Signal, Term, TxnId};
+use oracle::{Continuation, Position, PrimaryId, Reliance, Succession, Unavailable};
 use protocol::{Meet, Refusal};
 use tokio::sync::Mutex;
 
@@ -145,12 +145,22 @@ impl Leader {
             predecessors: std::array::from_fn(|_| line.next()),
         };
         if !own.has_met(primary) {
+            self.log_successions(&recorded.successions);
             (own.straddling).replace(self.in_doubt().into_iter().map(|it| it.0).collect());
             self.log(&Command::Met(met.into())).await?;
             own.met.set(Some(met));
             own.has_met_another.notify();
         }
         Ok(())
+    }
+
+    /// With these the shard can [speak for](crate::History) the oracles' log, if that is lost.
+    fn log_successions(&self, successions: &[Succession]) {
+        if self.node.router.cluster_version() >= ClusterVersion::V8
+            && !base::planted!("leave-successions-out-of-the-shards")
+        {
+            drop((self.leadership).submit_value(&(Command::Successions, successions)));
+        }
     }
 
     async fn continuation(&self) -> Result<Option<Continuation>, Refusal> {

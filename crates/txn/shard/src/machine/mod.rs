@@ -45,7 +45,7 @@ use crate::mvcc::jumps::CounterMove;
 use crate::mvcc::part::{Fold, PartId};
 use crate::mvcc::prefixes::{
     BOUNDS, FORCED_RECOVERIES, HOLDING, LAST_COMMIT, LEASE, MET, MET_EARLIER, ORACLE_POSITION,
-    PART, PIECE, PURGE, RESOLVED, RETAINED_ROWS, TICKET_CUTOFF,
+    PART, PIECE, PURGE, RESOLVED, RETAINED_ROWS, SUCCESSIONS, TICKET_CUTOFF,
 };
 use crate::mvcc::spills::{Spills, Undo};
 use crate::mvcc::versions::RowWrite;
@@ -114,6 +114,8 @@ pub enum Command {
     Met(Box<Met>),
     /// Takes the place of `Overwrite` for a sequence, from cluster version 7.
     MoveCounter(Box<CounterMove>),
+    /// Followed by the oracles' successions, as the primary that is about to be met has them. From cluster version 8.
+    Successions,
 }
 
 /// A primary oracle whose log had every decision on which the shard had acted.
@@ -453,6 +455,7 @@ impl Replicated {
                 met.store_line(group, batch);
                 self.meet(Some(*met));
             }
+            Command::Successions => batch.put(group, Space::State, &[&[SUCCESSIONS]], &[command]),
             Command::Finish(id, outcome) => {
                 let part = self.take_part(id)?;
                 if let Outcome::Committed(at) = outcome {

@@ -10,6 +10,7 @@ pub const LAST_COMMIT: u8 = b'c';
 pub const LEASE: u8 = b'l';
 pub const MET: u8 = b'm';
 pub const MET_EARLIER: u8 = b'M';
+pub const SUCCESSIONS: u8 = b'S';
 pub const UNDO_BYTES: u8 = b'U';
 pub const UNDO_RECORDS: u8 = b'n';
 pub const ORACLE_POSITION: u8 = b'h';

@@ -165,7 +165,11 @@ pub async fn start(host: &Host, config: Config, disk: Option<Disk>) -> Result<No
     };
     let repairer = assembly.look_after(disk.as_ref()).await?;
     let node = match (assembly.config.role, disk) {
-        (Role::Oracle, Some(disk)) => assembly.oracle(disk, identity).await,
+        (Role::Oracle, Some(disk)) => {
+            let window = assembly.config.settings.oracle.window;
+            histories::serve_for_oracle(&assembly.server, &disk, window)?;
+            assembly.oracle(disk, identity).await
+        }
         (Role::Data, Some(disk)) => assembly.data(disk, identity).await,
         (Role::Coordinator, _) => assembly.coordinator().await,
         (role, None) => Err(StartError::NoDisk(role)),
@@ -212,7 +216,6 @@ impl Assembly {
         let marker = Marker::serve(host, &self.server, reporter, disk.format.clone())?;
         let incarnation = self.incarnation(&disk)?;
         let register = self.register(&disk, false)?;
-        histories::serve_for_oracle(server, &disk, config.settings.oracle.window)?;
         let notary = self.notary(&disk, identity)?;
         let map_replica = MapReplica::serve(host, links, server, reporter, config.oracles());
         let maps = map_replica.clone();
@@ -332,6 +335,24 @@ impl Assembly {
         Witnessed::ask(&self.host, oracle, &self.reporter, &*disk.log, &reliance).await
     }
 
+    fn discard_once_served(
+        &self,
+        old_copies: &OldCopies,
+        placement: &placement::Client,
+        cores: &Cores,
+    ) {
+        if !old_copies.reports().is_empty() {
+            let (host, links) = (self.host.clone(), self.links.clone());
+            let discarding = (old_copies.clone()).discard_once_served(
+                host,
+                links,
+                placement.clone(),
+                cores.clone(),
+            );
+            self.host.spawn(discarding);
+        }
+    }
+
     async fn data(self, mut disk: Disk, identity: Option<Identity>) -> Result<Node, StartError> {
         let Self {
             host,
@@ -344,11 +365,8 @@ impl Assembly {
         let register = self.register(&disk, identity.is_none())?;
         let set_aside = self.set_aside(&disk)?;
         let quarantine = Quarantine::serve(host, &self.server, reporter, &disk)?;
-        let opened = histories::serve_for_shards(
-            &self.server,
-            disk.clone(),
-            self.config.settings.oracle.window,
-        );
+        let window = self.config.settings.oracle.window;
+        let opened = histories::serve_for_shards(&self.server, disk.clone(), window);
         let reliance = report_reliance(&disk, reporter)?;
         let saved_positions = SavedPositions::load(disk.log.clone(), reporter)?;
         let (placement, mut saved) = self.join_with(&disk, identity, &incarnation).await?;
@@ -362,11 +380,7 @@ impl Assembly {
         let oracle = oracle_membership::oracle_client(host, links, &placement);
         let witnessed = self.await_witness(&oracle, &disk, reliance).await;
         (quarantine.pass(host, &placement, &mut saved, &set_aside, &witnessed)).await?;
-        if let Witnessed::UpTo(recorded) = &witnessed
-            && placement.map().cluster_version() >= base::ClusterVersion::V8
-        {
-            histories::save_successions(&*disk.log, &recorded.successions).await?;
-        }
+        histories::save_successions(&*disk.log, &witnessed, &placement.map()).await?;
         self.review(&set_aside)?;
         host.spawn(saved_positions.keep_up(host.clone(), reporter.clone()));
 
@@ -389,14 +403,7 @@ impl Assembly {
             &on_disk,
             old_copies.clone(),
         );
-        if !old_copies.reports().is_empty() {
-            host.spawn(old_copies.clone().discard_once_served(
-                host.clone(),
-                links.clone(),
-                placement.clone(),
-                cores.clone(),
-            ));
-        }
+        self.discard_once_served(&old_copies, &placement, &cores);
         Ok(Node {
             placement: Some(placement),
             cores: Some(cores.clone()),

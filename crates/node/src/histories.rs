@@ -5,12 +5,15 @@ use std::cell::OnceCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{GroupId, codec};
+use base::{ClusterVersion, GroupId, codec};
 use oracle::{Succession, Timeline};
+use placement::ClusterMap;
 use rpc::{Message, Method, Request, Server};
 use serde::{Deserialize, Serialize};
 use shard::History;
 use storage::{Disk, DiskError, Durability, Log, LogChange};
+
+use crate::positions::Witnessed;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskHistories;
@@ -37,12 +40,18 @@ impl Request for AskHistories {
 /// hide that before any of them has logged these.
 pub(crate) async fn save_successions(
     log: &dyn Log,
-    successions: &[Succession],
+    witnessed: &Witnessed,
+    map: &ClusterMap,
 ) -> Result<(), DiskError> {
-    if base::planted!("start-without-noting-the-successions") {
+    let Witnessed::UpTo(recorded) = witnessed else {
+        return Ok(());
+    };
+    if map.cluster_version() < ClusterVersion::V8
+        || base::planted!("start-without-noting-the-successions")
+    {
         return Ok(());
     }
-    let record = LogChange::SetRecord(codec::encode(&successions).into());
+    let record = LogChange::SetRecord(codec::encode(&recorded.successions).into());
     log.write(vec![(GroupId::SUCCESSIONS, record)], Durability::Synced)
         .await
 }

@@ -66,6 +66,9 @@ pub fn resolve_type(resolver: &Resolver, written: &TypeName) -> Bound<(Type, Opt
             )
         }
     })?;
+    if let Some(version) = ty.0.since() {
+        resolver.require_version(version, ty.0)?;
+    }
     modified(ty, written)
 }
 

@@ -57,6 +57,8 @@ pub enum Type {
     Lsn,
     /// A transaction's id, held as an integer.
     Xid8,
+    /// Held as its canonical text.
+    JsonPath,
 }
 
 /// What an array holds: any type but another array. See [`Type::array`] and [`Type::element`].
@@ -155,6 +157,7 @@ entries! {
     Tid          27   1010 "tid"          "tid"                         6  Other;
     Lsn          3220 3221 "pg_lsn"       "pg_lsn"                      8  Other;
     Xid8         5069 271  "xid8"         "xid8"                        8  Other;
+    JsonPath     4072 4073 "jsonpath"     "jsonpath"                    -1 Other;
 }
 
 impl Type {
@@ -216,6 +219,11 @@ impl Type {
     /// Likewise, among those of the schema `pg_catalog`.
     pub fn built_in(name: &str) -> Option<Self> {
         Self::from_catalog_name(name).filter(|it| it.scalar() != Self::Citext)
+    }
+
+    /// The cluster version that it needs, unless every node has it.
+    pub fn since(self) -> Option<base::ClusterVersion> {
+        matches!(self.scalar(), Self::JsonPath).then_some(base::ClusterVersion::V8)
     }
 
     /// The size in a row description: -1 if it varies.
@@ -303,7 +311,7 @@ impl Type {
 
     /// Whether its values can be compared, and so sorted, grouped and indexed.
     pub fn is_ordered(self) -> bool {
-        !matches!(self.scalar(), Self::Json | Self::Void)
+        !matches!(self.scalar(), Self::Json | Self::JsonPath | Self::Void)
     }
 
     /// Whether `COLLATE` applies to it.

@@ -100,6 +100,7 @@ fn literals(ty: Type) -> Vec<String> {
         Timestamp | TimestampTz => &["2031-05-06 07:08:09.5"],
         Interval => &["1 day 02:00:00.5"],
         Json | Jsonb => &["{\"b\":  7, \"a\": 1}", "[7]", "7"],
+        JsonPath => &["$.b == 7"],
         Int2Vector | OidVector => &["7 1"],
         Bit | Varbit => &["101"],
         Tid => &["(7,1)"],

@@ -121,6 +121,7 @@ const GRAMMARS: &[Grammar] = &[
             "to_jsonb($pair)",
             "jsonb_build_object('y', $int)",
             "($json || $json)",
+            "jsonb_path_query_first($json, '$ ? (@.x > $.y || exists(@.x))', silent => $bool)",
         ],
     },
 ];

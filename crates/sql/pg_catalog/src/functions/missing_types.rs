@@ -39,7 +39,6 @@ const TYPES: &[(u32, u32, &str)] = &[
     (3615, 3645, "tsquery"),
     (3734, 3735, "regconfig"),
     (3769, 3770, "regdictionary"),
-    (4072, 4073, "jsonpath"),
     (2970, 2949, "txid_snapshot"),
     (5038, 5039, "pg_snapshot"),
     (3904, 3905, "int4range"),

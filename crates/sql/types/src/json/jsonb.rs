@@ -80,7 +80,7 @@ impl Jsonb {
         Ok(Self(Arc::new(Measured { node, depth, bytes })))
     }
 
-    pub(super) fn array(elements: Vec<Self>) -> Result<Self, SqlError> {
+    pub(crate) fn array(elements: Vec<Self>) -> Result<Self, SqlError> {
         Self::new(Node::Array(elements))
     }
 

@@ -2,13 +2,12 @@
 //!
 //! One scanner reads both. It is our own because PostgreSQL needs more than a JSON library gives:
 //! exact numbers, the original text of each part, and its own verdicts on escapes.
-//!
-//! Left out: `jsonpath`, and the functions that fill records.
 
 mod build;
 mod document;
 mod edit;
 mod jsonb;
+mod path;
 mod scan;
 mod transport;
 
@@ -16,6 +15,7 @@ pub(crate) use self::build::{Punctuation, Writer};
 pub(crate) use self::document::Document;
 pub(crate) use self::edit::Edit;
 pub use self::jsonb::Jsonb;
+pub(crate) use self::path::{Path, Query};
 pub(crate) use self::scan::check;
 use crate::{SqlError, SqlState};
 

@@ -261,7 +261,7 @@ impl<'a> Arguments<'a> {
         self.read(index, Document::of)
     }
 
-    fn jsonb(&self, index: usize) -> Answer<&'a Jsonb> {
+    pub(super) fn jsonb(&self, index: usize) -> Answer<&'a Jsonb> {
         self.read(index, |value| match value {
             Value::Jsonb(jsonb) => Some(jsonb),
             _ => None,

@@ -21,6 +21,7 @@ mod enums;
 pub(crate) mod extensions;
 mod formatting;
 mod function;
+mod json_paths;
 mod like;
 mod locks;
 mod mathematics;
@@ -30,7 +31,7 @@ mod numbers;
 mod pictures;
 pub(crate) mod placement;
 mod records;
-mod regex;
+pub(crate) mod regex;
 mod replication;
 mod sequences;
 mod sets;
@@ -79,7 +80,10 @@ const FAMILIES: &[Define] = &[
 ];
 
 /// Those that a node which runs an earlier version could not decode. They come last, so that the others keep their OIDs.
-const LATER_FAMILIES: &[(ClusterVersion, Define)] = &[(ClusterVersion::V8, notifications::define)];
+const LATER_FAMILIES: &[(ClusterVersion, Define)] = &[
+    (ClusterVersion::V8, notifications::define),
+    (ClusterVersion::V8, json_paths::define),
+];
 
 /// The longest text that an expression may build, so that a short query cannot exhaust a shard.
 const MAX_BUILT_BYTES: usize = 16 << 20;

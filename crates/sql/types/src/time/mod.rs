@@ -28,7 +28,7 @@ pub(crate) use self::input::parse;
 pub use self::input::{needs_clock, needs_order};
 pub use self::interval::{Interval, IntervalStyle};
 use self::modifier::IntervalFields;
-pub(crate) use self::picture::{to_char, to_date, to_timestamp};
+pub(crate) use self::picture::{Datetime, StandardPicture, to_char, to_date, to_timestamp};
 pub use self::timestamp::Timestamp;
 pub use self::zone::Zone;
 use crate::{SqlError, SqlState};

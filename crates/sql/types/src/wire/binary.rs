@@ -34,7 +34,7 @@ pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
         Type::Bytea | Type::Composite(_) => return Ok(bytes.into()),
         Type::Bit | Type::Varbit => return bits::from_binary(bytes),
         Type::Inet => return inet(bytes),
-        Type::Jsonb => match take(rest)? {
+        Type::Jsonb | Type::JsonPath => match take(rest)? {
             [JSONB_VERSION] => return parse(ty, utf8(bytes)?),
             [version] => return Err(unknown_jsonb_version(version)),
         },
@@ -169,16 +169,10 @@ pub(super) fn write(value: &Value, ty: Type, out: &mut impl BufMut) {
             },
         ),
         Value::Numeric(numeric) => numeric.write_binary(out),
-        Value::Text(text) if matches!(ty, Type::Bit | Type::Varbit) => {
-            out.put_slice(&bits::to_binary(text))
+        Value::Text(text) => write_text(text, ty, out),
+        Value::Padded(Padded(text)) | Value::Caseless(crate::Caseless(text)) => {
+            out.put_slice(text.as_bytes())
         }
-        Value::Text(text) if ty == Type::Tid => {
-            out.put_slice(&xxhash_rust::xxh3::xxh3_64(text.as_bytes()).to_be_bytes()[..6])
-        }
-        Value::Text(text) if ty == Type::Char => out.put_u8(byte_of_char(text)),
-        Value::Text(text)
-        | Value::Padded(Padded(text))
-        | Value::Caseless(crate::Caseless(text)) => out.put_slice(text.as_bytes()),
         Value::Real(Float(number)) => out.put_f32(*number as f32),
         Value::Double(Float(number)) => out.put_f64(*number),
         Value::Bytes(bytes) => out.put_slice(bytes),
@@ -207,6 +201,20 @@ pub(super) fn write(value: &Value, ty: Type, out: &mut impl BufMut) {
             ty.element().unwrap_or(array.element_type()),
         )),
         Value::Record(record) => out.put_slice(&record_bytes(record)),
+    }
+}
+
+/// Of any type that is held as text.
+fn write_text(text: &str, ty: Type, out: &mut impl BufMut) {
+    match ty {
+        Type::Bit | Type::Varbit => out.put_slice(&bits::to_binary(text)),
+        Type::Tid => out.put_slice(&xxhash_rust::xxh3::xxh3_64(text.as_bytes()).to_be_bytes()[..6]),
+        Type::JsonPath => {
+            out.put_u8(JSONB_VERSION);
+            out.put_slice(text.as_bytes());
+        }
+        Type::Char => out.put_u8(byte_of_char(text)),
+        _ => out.put_slice(text.as_bytes()),
     }
 }
 

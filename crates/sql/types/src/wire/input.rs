@@ -37,6 +37,7 @@ pub fn parse_in(ty: Type, text: &str, style: &Style) -> Result<Value, SqlError> 
         }
         Type::Json => json::check(text).map(|_| text)?.into(),
         Type::Jsonb => Value::Jsonb(text.parse()?),
+        Type::JsonPath => json::Path::canonical(text)?.into(),
         Type::Tid => {
             return Err(SqlError::unsupported("reading a ctid")
                 .with_hint("Name the row by its primary key."));

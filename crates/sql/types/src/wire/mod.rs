@@ -69,13 +69,7 @@ pub fn parse(ty: Type, text: &str) -> Result<Value, SqlError> {
 /// It may [pause](effort::pause).
 pub fn write(value: &Value, ty: Type, format: Format, style: &Style, out: &mut Vec<u8>) {
     if let Value::Text(text) = value
-        && !matches!(
-            (ty, format),
-            (
-                Type::Char | Type::Tid | Type::Bit | Type::Varbit,
-                Format::Binary
-            )
-        )
+        && (format == Format::Text || ty == Type::Json || ty.is_collatable())
     {
         return append(out, text.as_bytes());
     }

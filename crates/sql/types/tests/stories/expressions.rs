@@ -110,7 +110,7 @@ fn what_postgresql_has_and_we_lack_is_unsupported_rather_than_wrong() {
         state(signature::function("to_tsvector", &[Some(Type::Text)])),
         unsupported
     );
-    assert_eq!(state(signature::operator("@@", &[None, None])), unsupported);
+    assert_eq!(state(signature::operator("*=", &[None, None])), unsupported);
     assert_eq!(
         state(signature::function("nwo", &[])),
         SqlState::UNDEFINED_FUNCTION

@@ -21,13 +21,15 @@ use super::sets::singly;
 use super::{Answer, Arguments, Library, check_size, strings};
 use crate::composite::check_count;
 use crate::effort::BYTE;
-use crate::{Array, SqlError, Type, Value};
+use crate::{Array, Locale, SqlError, Type, Value};
+
+pub(crate) fn is_match(text: &str, pattern: &str, flags: &str, locale: Locale) -> Answer<bool> {
+    Matcher::get(pattern, Flags::parse(flags, locale)?)?.is_match(text)
+}
 
 pub(super) fn define(library: &mut Library) {
     for (symbol, flags) in [("~", ""), ("~*", "i")] {
-        let test = move |a: &Arguments<'_>| {
-            Matcher::get(a.text(1)?, Flags::parse(flags, a.locale)?)?.is_match(a.text(0)?)
-        };
+        let test = move |a: &Arguments<'_>| is_match(a.text(0)?, a.text(1)?, flags, a.locale);
         library.function(
             &format!("{symbol}(T, text) -> bool with locale for text bpchar"),
             test,

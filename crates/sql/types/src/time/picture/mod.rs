@@ -1,9 +1,11 @@
 //! Pictures such as `YYYY-MM-DD HH24:MI`, which `to_char` writes and `to_timestamp` reads.
 
 mod read;
+mod standard;
 mod write;
 
 pub(crate) use self::read::{to_date, to_timestamp};
+pub(crate) use self::standard::{Datetime, StandardPicture};
 pub(crate) use self::write::to_char;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -24,6 +24,34 @@ pub(crate) fn to_timestamp(text: &str, picture: &str, zone: &Zone) -> Result<Tim
     Ok(instant.round(reading.places as u32))
 }
 
+/// The day, the time of day and any offset of a text that has all of the picture, and no more.
+pub(super) fn read_exactly(
+    text: &str,
+    pieces: &[Piece],
+) -> Result<(i64, i64, Option<Offset>), SqlError> {
+    let mut reading = Reading::start(text);
+    for (index, piece) in pieces.iter().enumerate() {
+        match *piece {
+            _ if reading.rest.is_empty() => {
+                return Err(malformed("input string is too short for datetime format"));
+            }
+            Piece::Field(field) => reading.field(field, pieces.get(index + 1), 0)?,
+            Piece::Plain(wanted) | Piece::Quoted(wanted) => {
+                if !reading.skip(|it| it == wanted) {
+                    return Err(malformed(format!(
+                        "unmatched format character \"{wanted}\""
+                    )));
+                }
+            }
+        }
+    }
+    if !reading.rest.trim_ascii_start().is_empty() {
+        let message = "trailing characters remain in input string after datetime format";
+        return Err(malformed(message));
+    }
+    Ok((reading.days()?, reading.micros()?, reading.offset()?))
+}
+
 struct Reading<'a> {
     text: &'a str,
     rest: &'a str,
@@ -36,7 +64,7 @@ struct Reading<'a> {
     is_west: bool,
 }
 
-fn malformed(message: impl Into<String>) -> SqlError {
+pub(super) fn malformed(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::INVALID_DATETIME_FORMAT, message)
 }
 
@@ -45,16 +73,19 @@ fn is_separator(character: char) -> bool {
 }
 
 impl<'a> Reading<'a> {
-    fn new(text: &'a str, picture: &str) -> Result<Self, SqlError> {
-        let mut reading = Self {
+    fn start(text: &'a str) -> Self {
+        Self {
             text,
             rest: text,
             numbers: Vec::new(),
             millis: 0,
             places: 6,
             is_west: false,
-        };
-        let pieces = pieces(picture);
+        }
+    }
+
+    fn new(text: &'a str, picture: &str) -> Result<Self, SqlError> {
+        let (mut reading, pieces) = (Self::start(text), pieces(picture));
         // How many more characters have been skipped than the picture has asked for.
         let (mut ahead, mut is_exact) = (0, false);
         for (index, piece) in pieces.iter().enumerate() {

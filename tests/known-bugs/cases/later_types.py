@@ -10,14 +10,17 @@ from upgraded_expressions import reload
 
 SCHEMA = """
     CREATE TABLE notes (id int, doc jsonb CHECK (doc @? '$.amount ? (@ > 0)'), path jsonpath DEFAULT '$.amount * 2',
-        found jsonb GENERATED ALWAYS AS (jsonb_path_query_first(doc, path)) STORED, PRIMARY KEY (id)) PARTITION BY HASH (id);
+        found jsonb GENERATED ALWAYS AS (jsonb_path_query_first(doc, path)) STORED, query tsquery DEFAULT 'invoic:* & !late',
+        words tsvector GENERATED ALWAYS AS (setweight(to_tsvector('english', doc), 'A')) STORED, PRIMARY KEY (id)) PARTITION BY HASH (id);
     CREATE TABLE notes_0 PARTITION OF notes FOR VALUES WITH (MODULUS 2, REMAINDER 0);
     CREATE TABLE notes_1 PARTITION OF notes FOR VALUES WITH (MODULUS 2, REMAINDER 1);
     CREATE INDEX ON notes (id) WHERE doc @@ '$.amount > 2';
-    CREATE VIEW large AS SELECT * FROM notes WHERE doc @@ '$.amount > 2' AND path::text <> '$'"""
+    CREATE INDEX ON notes USING gin (words);
+    CREATE INDEX ON notes USING gist (to_tsvector('simple', doc ->> 'memo'));
+    CREATE VIEW large AS SELECT * FROM notes WHERE doc @@ '$.amount > 2' AND words @@ query AND words @@ 'paid'"""
 ROWS = "INSERT INTO notes (id, doc) SELECT n, jsonb_build_object('amount', n, 'memo', 'paid invoices') FROM generate_series({}, {}) n".format
 LOOK = "SELECT large::text FROM large ORDER BY id"
-USES = ["SELECT '$.a'::jsonpath", "SELECT '{}'::jsonb @? '$.a'", "CREATE TABLE paths (list jsonpath[])"]
+USES = ["SELECT '$.a'::jsonpath", "SELECT '{}'::jsonb @? '$.a'", "CREATE TABLE paths (list jsonpath[])", "SELECT to_tsvector('a')", "SELECT 'a' @@ 'b'::text"]
 
 
 @case("lost", control=False)

@@ -94,6 +94,7 @@ impl IndexKey {
             (Some("jsonb_path_ops"), _) => Class::Paths,
             (Some(_), _) => Class::Trigrams,
             (None, Type::Jsonb) => Class::PathsAndKeys,
+            (None, Type::TsVector) => Class::Lexemes,
             (None, Type::Array(_)) => Class::Elements,
             (None, _) => Class::Whole,
         }

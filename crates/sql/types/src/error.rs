@@ -27,6 +27,7 @@ impl SqlState {
     pub const DATETIME_FIELD_OVERFLOW: Self = Self(*b"22008");
     pub const INVALID_TIME_ZONE_DISPLACEMENT_VALUE: Self = Self(*b"22009");
     pub const INVALID_USE_OF_ESCAPE_CHARACTER: Self = Self(*b"2200C");
+    pub const ZERO_LENGTH_CHARACTER_STRING: Self = Self(*b"2200F");
     pub const SEQUENCE_GENERATOR_LIMIT_EXCEEDED: Self = Self(*b"2200H");
     pub const SUBSTRING_ERROR: Self = Self(*b"22011");
     pub const DIVISION_BY_ZERO: Self = Self(*b"22012");

@@ -38,6 +38,7 @@ mod numeric;
 pub mod packed;
 mod padding;
 pub mod row;
+mod search;
 mod selection;
 pub mod sequence;
 mod shortlist;

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::library::extensions::trigrams::{Trigram, trigrams, trigrams_of_part};
+use crate::search::{Query, Vector};
 use crate::{Locale, Value, key};
 
 pub type Terms = BTreeSet<i64>;
@@ -24,6 +25,8 @@ pub enum Class {
     /// Those, and the names that `?` finds.
     PathsAndKeys,
     Trigrams,
+    /// Those of a `tsvector`.
+    Lexemes,
 }
 
 /// What a condition says of an indexed value, given its other operands.
@@ -40,6 +43,8 @@ pub enum Test {
     IsLike,
     /// The second operand is the least similarity.
     IsSimilar,
+    /// A `tsquery`.
+    Matches,
 }
 
 pub struct Question {
@@ -64,6 +69,7 @@ impl Class {
             Self::Paths => test == Contains,
             Self::PathsAndKeys => matches!(test, Contains | HasKey | HasAnyKey | HasAllKeys),
             Self::Trigrams => matches!(test, Equals | IsLike | IsSimilar),
+            Self::Lexemes => test == Matches,
         }
     }
 
@@ -91,6 +97,10 @@ impl Class {
                 seed,
                 trigrams(value.as_text().unwrap_or_default(), Locale::Utf8),
             )),
+            (Self::Lexemes, Value::Text(text)) => {
+                let lexemes = Vector::parse(text).unwrap_or_default().0.into_keys();
+                terms.extend(lexemes.map(|it| term(seed, &it.into())));
+            }
             _ => terms.extend([term(seed, value)]),
         }
         terms
@@ -121,6 +131,15 @@ impl Class {
             Test::HasAllKeys => all(terms_of(seed + NAMES, elements(value)).collect()),
             Test::IsLike => {
                 all(hashed(seed, pattern_trigrams(value.as_text().unwrap_or_default())).collect())
+            }
+            Test::Matches => {
+                let query =
+                    Query::parse(value.as_text().unwrap_or_default(), None).unwrap_or_default();
+                let (lexemes, least) = query.necessary();
+                let terms = Terms::from_iter(lexemes.iter().map(|it| term(seed, &(*it).into())));
+                // Two lexemes may have one hash.
+                let least = least.saturating_sub(lexemes.len() - terms.len());
+                Question { terms, least }
             }
             Test::IsSimilar => {
                 let terms = self.terms(place, value);

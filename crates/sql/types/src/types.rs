@@ -57,8 +57,12 @@ pub enum Type {
     Lsn,
     /// A transaction's id, held as an integer.
     Xid8,
-    /// Held as its canonical text.
+    /// Held as its canonical text, as are the next two.
     JsonPath,
+    TsVector,
+    TsQuery,
+    /// A configuration of text search, held as its name.
+    RegConfig,
 }
 
 /// What an array holds: any type but another array. See [`Type::array`] and [`Type::element`].
@@ -158,6 +162,9 @@ entries! {
     Lsn          3220 3221 "pg_lsn"       "pg_lsn"                      8  Other;
     Xid8         5069 271  "xid8"         "xid8"                        8  Other;
     JsonPath     4072 4073 "jsonpath"     "jsonpath"                    -1 Other;
+    TsVector     3614 3643 "tsvector"     "tsvector"                    -1 Other;
+    TsQuery      3615 3645 "tsquery"      "tsquery"                     -1 Other;
+    RegConfig    3734 3735 "regconfig"    "regconfig"                   4  Other;
 }
 
 impl Type {
@@ -223,7 +230,9 @@ impl Type {
 
     /// The cluster version that it needs, unless every node has it.
     pub fn since(self) -> Option<base::ClusterVersion> {
-        matches!(self.scalar(), Self::JsonPath).then_some(base::ClusterVersion::V8)
+        use Type::{JsonPath, RegConfig, TsQuery, TsVector};
+        matches!(self.scalar(), JsonPath | TsVector | TsQuery | RegConfig)
+            .then_some(base::ClusterVersion::V8)
     }
 
     /// The size in a row description: -1 if it varies.

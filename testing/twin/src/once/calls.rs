@@ -80,6 +80,7 @@ const GRAMMARS: &[Grammar] = &[
             "EXISTS (SELECT FROM kinds WHERE kind = id % 2 AND tick($tag, $bool))",
             "(tick($tag, $bool) {AND|OR} $bool)",
             "(NOT $bool)",
+            "(to_tsvector('english', concat_ws(' fees ', $int, $int)) @@ to_tsquery('english', $call::text || ' {&|<->} fee'))",
             "($bool IS {|NOT} {TRUE|FALSE|UNKNOWN})",
             "($call::text {LIKE|SIMILAR TO|~} $call::text)",
         ],

@@ -93,6 +93,7 @@ impl Editor<'_> {
         let (ty, operator_class) = (&key.ty, &mut key.operator_class);
         let default = match *ty {
             Type::Jsonb => Some("jsonb"),
+            Type::TsVector => Some("tsvector"),
             Type::Array(_) if ty.is_ordered() => Some("array"),
             Type::Enum(_) if has("btree_gin") => Some("enum"),
             _ => (has("btree_gin") && ty.is_ordered() && !ty.is_row() && *ty != Type::Citext)
@@ -103,9 +104,9 @@ impl Editor<'_> {
             ("gin", Some("gin_trgm_ops")) | ("gist", Some("gist_trgm_ops")) if has("pg_trgm") => {
                 matches!(ty, Type::Text | Type::Varchar | Type::Citext)
             }
-            ("gist", _) if class != Some("gist_trgm_ops") => {
+            ("gist", _) if class != Some("gist_trgm_ops") && *ty != Type::TsVector => {
                 return Err(SqlError::unsupported(
-                    "a gist index on anything but trigrams",
+                    "a gist index on anything but trigrams or a tsvector",
                 ));
             }
             (_, None) if default.is_none() => {

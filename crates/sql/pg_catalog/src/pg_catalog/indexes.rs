@@ -214,6 +214,7 @@ fn operator_classes() -> &'static [OperatorClass] {
             (GIN, "jsonb_path_ops", Type::Jsonb),
             (GIN, "gin_trgm_ops", Type::Text),
             (GIST, "gist_trgm_ops", Type::Text),
+            (GIST, "tsvector_ops", Type::TsVector),
         ];
         let all = all
             .chain(inverted.map(|((method, _), name, ty)| (method, (name.to_owned(), Some(ty)))));

@@ -173,6 +173,7 @@ fn reading(condition: &Expr, class: Class) -> Option<(&Expr, Test, Vec<&Expr>)> 
             ("@>", 0) | ("<@", 1) => Test::Contains,
             ("<@", 0) | ("@>", 1) => Test::IsContained,
             ("&&", _) => Test::Overlaps,
+            ("@@", _) => Test::Matches,
             ("?", 0) => Test::HasKey,
             ("?|", 0) => Test::HasAnyKey,
             ("?&", 0) => Test::HasAllKeys,

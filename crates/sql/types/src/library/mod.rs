@@ -37,6 +37,7 @@ mod sequences;
 mod sets;
 mod statistics;
 mod strings;
+mod text_search;
 mod times;
 
 use std::sync::{Arc, LazyLock};
@@ -83,6 +84,7 @@ const FAMILIES: &[Define] = &[
 const LATER_FAMILIES: &[(ClusterVersion, Define)] = &[
     (ClusterVersion::V8, notifications::define),
     (ClusterVersion::V8, json_paths::define),
+    (ClusterVersion::V8, text_search::define),
 ];
 
 /// The longest text that an expression may build, so that a short query cannot exhaust a shard.

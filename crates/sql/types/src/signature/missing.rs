@@ -4,35 +4,34 @@
 use crate::Type;
 
 const FUNCTIONS: &str = "
-    aclexplode acosd array_to_tsvector asind atan2d atand broadcast cidr convert corr cosd cotd
-    covar_pop covar_samp current_query current_time datemultirange daterange get_current_ts_config
-    has_foreign_data_wrapper_privilege has_language_privilege has_parameter_privilege
-    has_server_privilege has_tablespace_privilege hostmask inet_client_addr inet_client_port
-    inet_merge inet_same_family inet_server_addr inet_server_port int4multirange int4range
-    int8multirange int8range is_normalized isempty json_populate_record json_populate_recordset
-    json_to_record json_to_recordset json_to_tsvector jsonb_populate_record jsonb_populate_recordset
-    jsonb_set_lax jsonb_to_record jsonb_to_recordset jsonb_to_tsvector loread lower_inc lower_inf
-    lowrite makeaclitem money netmask network normalize nummultirange numrange parse_ident
-    phraseto_tsquery plainto_tsquery point range_agg range_merge regr_avgx regr_avgy regr_count
-    regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy row_security_active set_masklen
-    setseed setweight sind tand timeofday timetz to_ascii to_regcollation to_regoper to_regoperator
-    to_tsquery to_tsvector ts_debug ts_headline ts_parse ts_rank ts_rank_cd ts_stat ts_token_type
-    tsmultirange tsrange tstzmultirange tstzrange txid_current_if_assigned txid_current_snapshot
-    txid_status unistr upper_inc upper_inf websearch_to_tsquery xml_is_well_formed
+    aclexplode acosd asind atan2d atand broadcast cidr convert corr cosd cotd covar_pop covar_samp
+    current_query current_time datemultirange daterange has_foreign_data_wrapper_privilege
+    has_language_privilege has_parameter_privilege has_server_privilege has_tablespace_privilege
+    hostmask inet_client_addr inet_client_port inet_merge inet_same_family inet_server_addr
+    inet_server_port int4multirange int4range int8multirange int8range is_normalized isempty
+    json_populate_record json_populate_recordset json_to_record json_to_recordset json_to_tsvector
+    jsonb_populate_record jsonb_populate_recordset jsonb_set_lax jsonb_to_record jsonb_to_recordset
+    jsonb_to_tsvector loread lower_inc lower_inf lowrite makeaclitem money netmask network normalize
+    nummultirange numrange parse_ident point querytree range_agg range_merge regr_avgx regr_avgy
+    regr_count regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy row_security_active
+    set_masklen setseed sind tand timeofday timetz to_ascii to_regcollation to_regoper
+    to_regoperator ts_debug ts_headline ts_lexize ts_parse ts_rewrite ts_rank_cd ts_stat
+    ts_token_type tsmultirange tsrange tstzmultirange tstzrange txid_current_if_assigned
+    txid_current_snapshot txid_status unistr upper_inc upper_inf xml_is_well_formed
     xml_is_well_formed_content xml_is_well_formed_document xmlagg xmlcomment xpath xpath_exists
     armor dearmor decrypt decrypt_iv encrypt encrypt_iv set_limit strict_word_similarity";
 
-const OPERATORS: &str =
-    "@@ <<% %>> <<<-> <->>> <-> -|- &< &> ~<~ ~<=~ ~>=~ ~>~ *= *<> *< *<= *> *>=";
+const OPERATORS: &str = "<<% %>> <<<-> <->>> <-> -|- &< &> ~<~ ~<=~ ~>=~ ~>~ *= *<> *< *<= *> *>=";
 
 const INET_OPERATORS: &str = "+ - & | ~";
+
+const SEARCH_OPERATORS: &str = "< <= > >= @> <@";
 
 const TYPES: &str = "
     aclitem box cid cidr circle cstring datemultirange daterange int4multirange int4range
     int8multirange int8range line lseg macaddr macaddr8 money nummultirange numrange path
-    pg_snapshot point polygon refcursor regcollation regconfig regdictionary regoper regoperator tid
-    timetz tsmultirange tsquery tsrange tstzmultirange tstzrange tsvector txid_snapshot unknown xid
-    xml";
+    pg_snapshot point polygon refcursor regcollation regdictionary regoper regoperator tid timetz
+    tsmultirange tsrange tstzmultirange tstzrange txid_snapshot unknown xid xml";
 
 fn is_among(list: &str, name: &str) -> bool {
     list.split_whitespace().any(|listed| listed == name)
@@ -52,11 +51,14 @@ pub(super) fn is_overload(name: &str, arguments: &[Option<Type>]) -> bool {
             "timezone" | "timestamp" | "timestamptz",
             [_, Some(Type::Time)]
         ) | ("set_bit" | "bit_count", [Some(Type::Bytea), ..])
+            | ("unnest", [Some(Type::TsVector)])
     )
 }
 
 pub(super) fn is_operator(name: &str, operands: &[Option<Type>]) -> bool {
+    let is_for_search = |it: &Option<Type>| matches!(it, Some(Type::TsVector | Type::TsQuery));
     is_among(OPERATORS, name)
+        || (operands.iter().any(is_for_search) && is_among(SEARCH_OPERATORS, name))
         || (operands.contains(&Some(Type::Inet)) && is_among(INET_OPERATORS, name))
 }
 

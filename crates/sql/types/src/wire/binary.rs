@@ -5,6 +5,7 @@ use bytes::BufMut;
 use super::input::anonymous_input;
 use super::{byte_of_char, given_char, parse, take, utf8};
 use crate::library::bits;
+use crate::search::{Configuration, Query, Vector};
 use crate::time::{Date, Interval, Time, Timestamp};
 use crate::{
     Array, Dimension, Float, Inet, Numeric, Padded, Record, SqlError, SqlState, Type, Value,
@@ -38,6 +39,9 @@ pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
             [JSONB_VERSION] => return parse(ty, utf8(bytes)?),
             [version] => return Err(unknown_jsonb_version(version)),
         },
+        Type::TsVector => Vector::read_binary(rest)?.into_value()?,
+        Type::TsQuery => Query::read_binary(rest)?.into(),
+        Type::RegConfig => parse(ty, &int4(rest)?.to_string())?,
         Type::Boolean => Value::Boolean(take(rest)? != [0]),
         Type::SmallInt => Value::Integer(i16::from_be_bytes(take(rest)?).into()),
         Type::Integer => Value::Integer(int4(rest)?.into()),
@@ -213,6 +217,11 @@ fn write_text(text: &str, ty: Type, out: &mut impl BufMut) {
             out.put_u8(JSONB_VERSION);
             out.put_slice(text.as_bytes());
         }
+        Type::TsVector => Vector::parse(text).unwrap_or_default().write_binary(out),
+        Type::TsQuery => Query::parse(text, None)
+            .unwrap_or_default()
+            .write_binary(out),
+        Type::RegConfig => out.put_u32(Configuration::named(text).map_or(0, Configuration::oid)),
         Type::Char => out.put_u8(byte_of_char(text)),
         _ => out.put_slice(text.as_bytes()),
     }

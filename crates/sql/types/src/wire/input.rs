@@ -3,7 +3,7 @@
 use super::{bytea, split_digits, trim};
 use crate::identifier::MAX_NAME_BYTES;
 use crate::time::{self, Style};
-use crate::{Array, Inet, Padded, SqlError, SqlState, Type, Value, float, json};
+use crate::{Array, Inet, Padded, SqlError, SqlState, Type, Value, float, json, search};
 
 /// Reads a literal as a session with this style would.
 pub fn parse_in(ty: Type, text: &str, style: &Style) -> Result<Value, SqlError> {
@@ -38,6 +38,9 @@ pub fn parse_in(ty: Type, text: &str, style: &Style) -> Result<Value, SqlError> 
         Type::Json => json::check(text).map(|_| text)?.into(),
         Type::Jsonb => Value::Jsonb(text.parse()?),
         Type::JsonPath => json::Path::canonical(text)?.into(),
+        Type::TsVector => search::Vector::parse(text)?.into_value()?,
+        Type::TsQuery => search::Query::parse(text, None)?.into(),
+        Type::RegConfig => search::Configuration::named(text)?.name().into(),
         Type::Tid => {
             return Err(SqlError::unsupported("reading a ctid")
                 .with_hint("Name the row by its primary key."));

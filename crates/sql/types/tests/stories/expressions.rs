@@ -107,7 +107,7 @@ fn a_short_query_cannot_build_huge_text_or_match_for_ever() {
 fn what_postgresql_has_and_we_lack_is_unsupported_rather_than_wrong() {
     let unsupported = SqlState::FEATURE_NOT_SUPPORTED;
     assert_eq!(
-        state(signature::function("to_tsvector", &[Some(Type::Text)])),
+        state(signature::function("ts_headline", &[Some(Type::Text)])),
         unsupported
     );
     assert_eq!(state(signature::operator("*=", &[None, None])), unsupported);

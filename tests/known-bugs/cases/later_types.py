@@ -21,6 +21,7 @@ SCHEMA = """
 ROWS = "INSERT INTO notes (id, doc) SELECT n, jsonb_build_object('amount', n, 'memo', 'paid invoices') FROM generate_series({}, {}) n".format
 LOOK = "SELECT large::text FROM large ORDER BY id"
 USES = ["SELECT '$.a'::jsonpath", "SELECT '{}'::jsonb @? '$.a'", "CREATE TABLE paths (list jsonpath[])", "SELECT to_tsvector('a')", "SELECT 'a' @@ 'b'::text"]
+USES += ["CREATE MATERIALIZED VIEW one AS SELECT 1"]
 
 
 @case("lost", control=False)

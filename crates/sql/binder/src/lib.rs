@@ -122,6 +122,14 @@ pub fn bind_in(
 }
 
 /// `prepare` tells each scope whose text the statement is part of.
+/// Binds the query that fills a materialized view.
+pub fn bind_view(view: &std::rc::Rc<catalog::View>, names: &Namespace) -> Bound<BoundStatement> {
+    bind_with(names, Inputs::new(&[], Inference::FirstUse), &|scope| {
+        let query = scope.expand_view(view, &view.name)?;
+        Ok((Work::Select(query.relation), Some(query.columns)))
+    })
+}
+
 fn bind_statement(
     statement: &Statement,
     names: &Namespace,

@@ -42,6 +42,10 @@ impl Scope<'_> {
     /// Notes that FROM reads `found`, and whether FOR UPDATE or its kin covers it.
     pub fn need_rows(&mut self, found: &Named, is_locked: bool) {
         let oid = match found {
+            Named::Table(table) if table.is_unpopulated() => {
+                self.need_use(Use::Unpopulated(table.oid));
+                table.oid
+            }
             Named::Table(table) => table.oid,
             Named::View(view) => view.oid,
             Named::Sequence(it) => return self.need(Privileges::SELECT, it.oid, Extent::Whole),

@@ -278,7 +278,7 @@ impl Resolver {
         while let Some(base) = self.view(relation).and_then(|view| view.base) {
             relation = base;
         }
-        matches!(self.relation(relation), Some(Relation::Table(_)))
+        matches!(self.relation(relation), Some(Relation::Table(it)) if it.materialized.is_none())
     }
 }
 

@@ -336,7 +336,8 @@ impl Catalog {
         while let Some(base) = self.view(relation).and_then(|view| view.base) {
             relation = base;
         }
-        self.table(relation).is_some()
+        self.table(relation)
+            .is_some_and(|it| it.materialized.is_none())
     }
 
     /// Whether the column of `relation` with this number is a table's, or leads to one's by views.
@@ -348,7 +349,8 @@ impl Catalog {
                 None => return false,
             }
         }
-        self.table(relation).is_some()
+        self.table(relation)
+            .is_some_and(|it| it.materialized.is_none())
     }
 
     pub fn publications(&self) -> impl Iterator<Item = &Rc<Publication>> {

@@ -114,6 +114,8 @@ pub enum Use {
     Reserved(&'static str, &'static [Oid]),
     /// Having the rights of `owner` inside `routine`.
     OwnersRights { routine: Oid, owner: Oid },
+    /// Reading a materialized view that had no data when the statement was bound, which nobody may do.
+    Unpopulated(Oid),
 }
 
 /// All that a statement must be allowed to do, and all that it was bound by.
@@ -178,6 +180,7 @@ impl Needs {
                     },
                     Use::Reserved(_, groups) if rights.acts_as_any(groups) => {}
                     Use::Reserved(name, _) => return Err(denied_for("table", name)),
+                    Use::Unpopulated(oid) => return Err(unpopulated(oid, catalog)),
                     Use::OwnersRights { routine, owner } if catalog.lends(routine, owner) => {}
                     Use::OwnersRights { .. } => {
                         return Err(denied("permission denied for a routine that has changed"));
@@ -198,11 +201,11 @@ impl Needs {
                 is_system_column || table.visible_columns().any(|(_, it)| it.number == number)
             }
             Use::Object(oid, ..) => catalog.object(oid).is_some(),
-            Use::Reserved(..) => true,
+            Use::Reserved(..) | Use::Unpopulated(_) => true,
             Use::OwnersRights { routine, owner } => catalog.lends(routine, owner),
         };
         let is_same = |then: &Rc<View>| {
-            let now = catalog.view(then.oid);
+            let now = catalog.query_of(then.oid);
             then.oid.is_temporary()
                 || now.is_some_and(|now| now.query == then.query && now.sources == then.sources)
         };
@@ -273,7 +276,7 @@ impl Terms {
         let reads = |need: &Need| match need.what {
             Use::Object(oid, Privileges::EXECUTE, _) => then.lends_rights(oid),
             Use::Object(_, privilege, _) => privilege == Privileges::SELECT,
-            Use::Reserved(..) => true,
+            Use::Reserved(..) | Use::Unpopulated(_) => true,
             Use::OwnersRights { .. } => false,
         };
         // A superuser can become any role that there was.
@@ -298,7 +301,7 @@ impl Terms {
                         rights.require(privilege, &object, extent)?;
                     }
                 }
-                Use::Object(..) | Use::OwnersRights { .. } => {}
+                Use::Object(..) | Use::OwnersRights { .. } | Use::Unpopulated(_) => {}
                 Use::Reserved(_, groups) if rights.acts_as_any(groups) => {}
                 Use::Reserved(name, _) => return Err(denied_for("table", name)),
             }
@@ -327,6 +330,13 @@ impl Catalog {
             _ => it.traits.is_security_definer,
         })
     }
+}
+
+fn unpopulated(view: Oid, catalog: &Catalog) -> SqlError {
+    let name = catalog.table(view).map_or("", |it| &it.name);
+    let message = format!("materialized view \"{name}\" has not been populated");
+    SqlError::new(types::SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+        .with_hint("Use the REFRESH MATERIALIZED VIEW command.")
 }
 
 fn judge(actor: Actor, needs: &Needs, catalog: &Catalog) -> Result<(), SqlError> {

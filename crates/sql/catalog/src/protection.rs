@@ -119,6 +119,7 @@ impl Object {
             Self::Schema(_) => "schema",
             Self::Extension(_) => "extension",
             Self::Publication(_) => "publication",
+            Self::Table(it) if it.materialized.is_some() => "materialized view",
             Self::Table(_) => "table",
             Self::View(_) => "view",
             Self::Sequence(_) => "sequence",

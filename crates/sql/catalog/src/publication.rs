@@ -126,7 +126,7 @@ impl Table {
         match self.kind() {
             TableKind::Permanent | TableKind::Partitioned(Persistence::Permanent) => true,
             TableKind::Unlogged | TableKind::Partitioned(Persistence::Unlogged) => false,
-            TableKind::Temporary => false,
+            TableKind::Temporary | TableKind::Materialized => false,
         }
     }
 

@@ -63,6 +63,8 @@ pub struct Table {
     pub partitioning: Option<crate::Partitioning>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub partition: Option<crate::Partition>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub materialized: Option<crate::Materialized>,
     /// Storage parameters, as `name=value`.
     pub options: Vec<String>,
     pub comment: Option<String>,
@@ -100,6 +102,8 @@ pub enum TableKind {
     Partitioned(Persistence),
     /// Only one session sees it, and its rows go with that. It may be partitioned too.
     Temporary,
+    /// A materialized view. Only `REFRESH` writes its rows, and no change feed gives them.
+    Materialized,
 }
 
 /// Holds a table's writers back while a transaction changes its definition. A second one, under
@@ -120,6 +124,7 @@ impl Table {
     pub fn kind(&self) -> TableKind {
         match (&self.partitioning, self.persistence) {
             _ if self.schema.is_temporary() => TableKind::Temporary,
+            _ if self.materialized.is_some() => TableKind::Materialized,
             (Some(_), persistence) => TableKind::Partitioned(persistence),
             (None, Persistence::Permanent) => TableKind::Permanent,
             (None, Persistence::Unlogged) => TableKind::Unlogged,
@@ -152,6 +157,7 @@ impl Table {
             is_renewed: false,
             partitioning: None,
             partition: None,
+            materialized: None,
             options: Vec::new(),
             comment: None,
             row_rules: Constraints::default(),
@@ -161,6 +167,7 @@ impl Table {
 
     /// Brings what is derived from the rest up to date.
     pub fn derive(&mut self) {
+        self.derive_materialized();
         let not_null = self.visible_columns().filter(|(_, it)| it.is_not_null);
         let not_null = not_null.map(|(column, definition)| NotNull {
             column,

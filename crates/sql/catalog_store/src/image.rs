@@ -182,6 +182,7 @@ fn has_rows_to_back_up(object: &Object) -> bool {
         Object::Table(table) => match table.kind() {
             TableKind::Permanent | TableKind::Unlogged | TableKind::Partitioned(_) => true,
             TableKind::Temporary => false,
+            TableKind::Materialized => true,
         },
         other => !matches!(other, Object::Sequence(_)),
     }

@@ -95,12 +95,17 @@ impl<'a> Class<'a> {
             Self::BuiltIn(relation) if relation.is_view() => 'v',
             Self::Made(Table(_)) if self.is_partitioned() => 'p',
             _ if self.is_partitioned() => 'I',
+            Self::Made(Table(it)) if it.materialized.is_some() => 'm',
             Self::Made(Table(_)) | Self::BuiltIn(_) => 'r',
             Self::Made(Index(..)) => 'i',
             Self::Made(View(_)) => 'v',
             Self::Made(Sequence(_)) => 'S',
             Self::Composite(_) => 'c',
         }
+    }
+
+    pub fn is_populated(self) -> bool {
+        !self.table().is_some_and(|it| it.is_unpopulated())
     }
 
     pub fn comment(self) -> Option<&'a str> {

@@ -121,7 +121,7 @@ fn may_be_written_blind(table: &catalog::Table) -> bool {
     match table.kind() {
         TableKind::Permanent | TableKind::Unlogged | TableKind::Partitioned(_) => true,
         // Its session's lease must be checked against a snapshot.
-        TableKind::Temporary => false,
+        TableKind::Temporary | TableKind::Materialized => false,
     }
 }
 

@@ -80,7 +80,7 @@ impl Stage<'_> {
     }
 
     /// Writes in one go, which may be blind, or else slowly at either of two levels.
-    async fn write(&mut self, write: &str, excuses: &[&str]) -> Result<bool, Halt> {
+    pub(super) async fn write(&mut self, write: &str, excuses: &[&str]) -> Result<bool, Halt> {
         let begin = match self.random.below(3) {
             0 => return self.attempt(&[write], excuses).await,
             1 => "BEGIN ISOLATION LEVEL READ COMMITTED",
@@ -90,7 +90,7 @@ impl Stage<'_> {
     }
 
     /// Changes a definition in a block, which now and then is rolled back, wholly or in part.
-    async fn define(&mut self, change: &str, excuses: &[&str]) -> Result<(), Halt> {
+    pub(super) async fn define(&mut self, change: &str, excuses: &[&str]) -> Result<(), Halt> {
         let ending = (self.random).pick(&[
             "COMMIT",
             "COMMIT",
@@ -105,7 +105,7 @@ impl Stage<'_> {
         self.attempt(&[&change, ending], &excuses).await.map(drop)
     }
 
-    fn any(&self, count: u64) -> u64 {
+    pub(super) fn any(&self, count: u64) -> u64 {
         self.random.within(1..=count)
     }
 }

@@ -19,6 +19,7 @@ mod notifications;
 mod payments;
 mod pipelines;
 mod postings;
+mod refreshes;
 mod routines;
 mod savepoints;
 mod sizes;
@@ -67,6 +68,7 @@ pub const BILLS: &[Bill] = &[
     moving_keys::MOVING_KEYS,
     notifications::NOTIFICATIONS,
     temporary_tables::TEMPORARY_TABLES,
+    refreshes::REFRESHES,
 ];
 
 /// How a sideshow is named and made.

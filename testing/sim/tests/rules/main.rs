@@ -37,6 +37,7 @@ mod lock_order;
 mod locked_rows;
 mod locks;
 mod lost_locks;
+mod materialized_views;
 mod no_majority;
 mod notifications;
 mod oracle_log;

@@ -81,6 +81,12 @@ impl Editor<'_> {
             }
             (Kind::Table, Action::Detach(name)) => self.detach_partition(oid, name),
             (Kind::Table, _) => self.alter_with_partitions(oid, action, reach),
+            (
+                Kind::MaterializedView,
+                Action::Column(_, ColumnAction::Rename(_))
+                | Action::SetOptions(_)
+                | Action::ResetOptions(_),
+            ) => self.alter_table(oid, action),
             (Kind::Sequence, Action::Sequence(options)) => {
                 self.configure_sequence(self.sequence(oid), options)
             }
@@ -256,7 +262,7 @@ impl Editor<'_> {
                 || (schema == Some(object.oid()) && view.query.contains(object.name()))
         };
         if let Some(view) = catalog
-            .views()
+            .queries()
             .find(|view| view.mentions.iter().any(|it| is_spelled(view, *it)))
         {
             return Err(named_by("an object", "view", &view.name));

@@ -543,6 +543,7 @@ fn essence(table: &Table) -> Table {
         oldest_reader: Version::default(),
         extended: None,
         is_renewed: false,
+        materialized: None,
         persistence: Persistence::Permanent,
         replica_identity: catalog::ReplicaIdentity::Default,
         options: Vec::new(),

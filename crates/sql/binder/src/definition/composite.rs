@@ -111,7 +111,7 @@ impl Editor<'_> {
             let change = old.as_deref().zip(new.as_deref());
             let is_user = |it: &Object| {
                 row_types_in(it).into_iter().any(holds_it)
-                    || matches!((it, change), (Object::View(view), Some(change)) if would_misread(after, view, oid, change))
+                    || matches!((it.query(), change), (Some(view), Some(change)) if would_misread(after, view, oid, change))
                     || matches!(it, Object::Routine(it) if loses_a_field(it, oid, before, after))
             };
             if let Some(user) = others.find(|it| is_user(it)) {
@@ -194,6 +194,7 @@ pub(super) fn row_types_in(object: &Object) -> Vec<FullType> {
     match object {
         Object::Table(table) => {
             table.columns.iter().for_each(|it| note(it.ty));
+            (object.query().iter().flat_map(|it| &it.types)).for_each(|it| note(it.ty));
             let conditions = table.triggers.iter().flat_map(|it| &it.condition);
             table
                 .expressions()

@@ -97,6 +97,7 @@ pub fn dependencies(catalog: &Catalog, object: &Object) -> Vec<Dependency> {
             list.add_columns(table);
             list.add_inheritance(table);
             list.add_rules(table);
+            object.query().into_iter().for_each(|it| list.add_view(it));
             list.add_triggers(table);
         }
         Object::View(view) => list.add_view(view),

@@ -291,6 +291,7 @@ impl<'a> Editor<'a> {
 
 pub fn kind_of(relation: Relation<'_>) -> Kind {
     match relation {
+        Relation::Table(it) if it.materialized.is_some() => Kind::MaterializedView,
         Relation::Table(_) => Kind::Table,
         Relation::Index(..) => Kind::Index,
         Relation::View(_) => Kind::View,

@@ -17,7 +17,7 @@ const MAX_KEYS: usize = 32;
 
 impl Editor<'_> {
     pub fn create_index(&mut self, create: &CreateIndex, state: IndexState) -> Bound<()> {
-        let table = self.table_named(&create.table)?;
+        let table = self.indexable_named(&create.table)?;
         self.require_ownership(table.oid)?;
         if table.partitioning.is_some() && state != IndexState::Ready {
             return Err(SqlError::unsupported(

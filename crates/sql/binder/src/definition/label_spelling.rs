@@ -44,11 +44,11 @@ impl Editor<'_> {
 impl Respelling<'_> {
     fn respelled(&self) -> Bound<Option<Object>> {
         match &self.owner {
-            Object::View(old) => {
+            owner if let Some(old) = owner.query() => {
                 let mut view = View::clone(old);
                 Ok(self
                     .respell(&mut view.query, &mut view.literals)?
-                    .then(|| view.into()))
+                    .then(|| owner.with_query(view)))
             }
             Object::Routine(old) => {
                 let mut routine = Routine::clone(old);

@@ -25,6 +25,7 @@ mod foreign_key;
 mod grant;
 mod index;
 mod label_spelling;
+mod materialized_view;
 mod naming;
 mod old_null_tests;
 mod options;
@@ -180,6 +181,8 @@ impl Editor<'_> {
             Command::CreateIndex(it) => self.create_index(it, IndexState::Ready),
             Command::CreateSequence(it) => self.create_sequence(it),
             Command::CreateView(it) => self.create_view(it),
+            Command::CreateMaterializedView(it) => self.create_materialized_view(it),
+            Command::Refresh(it) => self.refresh(it),
             Command::CreateEnum(name, labels) => self.create_enum(name, labels),
             Command::CreateComposite(name, attributes) => self.create_composite(name, attributes),
             Command::CreateDomain(name, definition) => self.create_domain(name, definition),

@@ -69,9 +69,12 @@ impl Editor<'_> {
     }
 
     fn check_nothing_computes_from(&self, table: &Table, at: usize) -> Bound<()> {
-        let mut sources = self.catalog().views().flat_map(|view| &view.sources);
+        let mut sources = self.catalog().queries().flat_map(|view| &view.sources);
         let generates = |column: &Column| matches!(&column.source, Source::Generated(value) if columns_read(value).contains(&at));
-        let mut rows = self.catalog().views().filter_map(|it| it.row_of(table.oid));
+        let mut rows = self
+            .catalog()
+            .queries()
+            .filter_map(|it| it.row_of(table.oid));
         let mut bodies = self.catalog().routines().filter_map(|it| it.bindings());
         let user = if sources.any(|it| it.relation == table.oid && it.read.contains(&at))
             || rows.any(|it| it.read.contains(&table.columns[at].name))

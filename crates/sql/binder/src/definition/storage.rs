@@ -9,7 +9,7 @@ use types::sequence::Position;
 use types::{SqlError, SqlState};
 
 use super::Hold;
-use super::editor::{Editor, wrong_kind};
+use super::editor::{Editor, kind_of, wrong_kind};
 use crate::Bound;
 
 impl Editor<'_> {
@@ -70,7 +70,10 @@ impl Editor<'_> {
     }
 
     pub fn reindex(&mut self, kind: Kind, name: &QualifiedName) -> Bound<()> {
-        let oid = self.find(kind, name)?;
+        let oid = match kind {
+            Kind::Table => self.indexable_named(name)?.oid,
+            _ => self.find(kind, name)?,
+        };
         self.require_ownership(oid)?;
         let table = match self.catalog().relation(oid) {
             Some(Relation::Index(table, _)) => table.oid,
@@ -108,7 +111,7 @@ impl Editor<'_> {
         let mut ahead = Vec::new();
         for name in &lock.tables {
             match self.relation(name)? {
-                it @ (Relation::Table(_) | Relation::View(_)) => {
+                it if matches!(kind_of(it), Kind::Table | Kind::View) => {
                     ahead.push((it.oid(), self.user()))
                 }
                 _ => return Err(wrong_kind(&name.name, Kind::Table)),

@@ -40,7 +40,8 @@ impl Editor<'_> {
         })
     }
 
-    fn define_view(&mut self, create: &CreateView) -> Bound<()> {
+    /// The view that `create` describes, which is not yet in the catalog.
+    pub(super) fn new_view(&mut self, create: &CreateView) -> Bound<View> {
         let mut text = create.query.clone();
         let mut query = self.query_of_view(&text)?;
         // It may be too long so, or no longer repeat a subquery just as its GROUP BY does.
@@ -52,7 +53,7 @@ impl Editor<'_> {
         query.wording.check_roles(self.given.vintage)?;
         query.wording.check_restorable(&text, &query.sources)?;
         let (schema, name) = (self.home_of_view(&create.name, &query)?, &create.name.name);
-        let mut view = View {
+        Ok(View {
             oid: self.new_oid(),
             schema,
             name: name.clone(),
@@ -72,7 +73,12 @@ impl Editor<'_> {
                 .any(|it| it.takes_a_domain()),
             mentions: query.mentions,
             comment: None,
-        };
+        })
+    }
+
+    fn define_view(&mut self, create: &CreateView) -> Bound<()> {
+        let mut view = self.new_view(create)?;
+        let (schema, name) = (view.schema, &create.name.name);
         match self.catalog().relation_in(schema, name) {
             Some(Relation::View(old)) if create.or_replace => {
                 self.require_ownership(old.oid)?;

@@ -113,9 +113,8 @@ pub fn readings(
     literal: &str,
 ) -> Option<Vec<types::Type>> {
     let owner = match owner {
-        Object::View(it) => Owner::View(it),
         Object::Routine(it) => Owner::Routine(it),
-        _ => return None,
+        other => Owner::View(other.query()?),
     };
     let all = owner.bind(text, names)?.1.literals.into_iter();
     Some(all.filter(|it| it.0 == literal).map(|it| it.1).collect())

@@ -20,6 +20,9 @@ impl Scope<'_> {
                 .with_hint("Try the COPY (SELECT ...) TO variant."))
         };
         let table = match relation(name, &self.resolver)? {
+            Named::Table(table) if table.materialized.is_some() => {
+                return refusal("materialized view");
+            }
             Named::Table(table) => table,
             Named::System(system) if !system.is_view() => return self.query_here(&copy.query),
             Named::View(_) | Named::System(_) => return refusal("view"),

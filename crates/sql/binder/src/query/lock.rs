@@ -122,6 +122,13 @@ impl Scope<'_> {
         let Some(strongest) = clauses.iter().max_by_key(|clause| clause.strength) else {
             return Ok(None);
         };
+        if placed.table.materialized.is_some() {
+            let message = format!(
+                "cannot lock rows in materialized view \"{}\"",
+                placed.table.name
+            );
+            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+        }
         if placed.is_nullable && !conditions.iter().any(|it| demands_row(it, placed)) {
             let problem = "cannot be applied to the nullable side of an outer join";
             return Err(refusal(strongest, problem));

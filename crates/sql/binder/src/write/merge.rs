@@ -10,6 +10,7 @@ use super::subject::Subject;
 use super::{Described, WriteKind};
 use crate::Bound;
 use crate::algebra::Relation;
+use crate::relation::Named;
 use crate::scope::{Clause, Scope, syntax_error};
 
 /// Its expressions read a row of the table, or else nulls, followed by a row of the source.
@@ -34,6 +35,10 @@ pub enum Deed {
 impl Scope<'_> {
     pub fn merge_into(&mut self, merge: &ast::Merge) -> Bound<Described> {
         self.with(&merge.with, |scope| {
+            let found = scope.relation_named(&merge.table.name)?;
+            if matches!(found, Named::Table(it) if it.materialized.is_some()) {
+                return Err(SqlError::unsupported("MERGE into a materialized view"));
+            }
             let subject = scope.subject(&merge.table.name, "merge into")?;
             if subject.is_view() {
                 return Err(SqlError::unsupported("MERGE into a view"));

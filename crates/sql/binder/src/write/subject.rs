@@ -41,6 +41,10 @@ impl Scope<'_> {
         let found = self.relation_named(name)?;
         self.need_to_find(&found);
         let mut subject = match found {
+            Named::Table(table) if table.materialized.is_some() => refusal(format!(
+                "cannot change materialized view \"{}\"",
+                table.name
+            )),
             Named::Table(table) => {
                 for trigger in &table.triggers {
                     self.resolver.routine(trigger.function);

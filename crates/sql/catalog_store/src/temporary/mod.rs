@@ -192,6 +192,12 @@ pub fn uses_temporary(plan: &Plan) -> bool {
 }
 
 impl Draft {
+    /// Whether no temporary object has been defined between the two.
+    pub fn has_temporaries_of(&self, other: &Self) -> bool {
+        let [own, its] = [self, other].map(|it| it.temporaries.current.as_ref().map(Rc::as_ptr));
+        own == its
+    }
+
     pub fn has_temporary(&self) -> bool {
         self.temporaries.current.is_some()
     }

@@ -256,6 +256,22 @@ pub fn after_as(statement: &str) -> Parsed<&str> {
     text.ok_or_else(|| syntax_error("incomplete statement"))
 }
 
+/// `query`, less any `WITH DATA` or `WITH NO DATA` at its end.
+pub(super) fn before_with_data(query: &str) -> Parsed<&str> {
+    let tokens = tokens(query)?;
+    let last = Vec::from_iter(tokens.iter().rev().take(3).map(ScanToken::token));
+    let spare = match last[..] {
+        [Token::DataP, Token::With, ..] => 2,
+        [Token::DataP, Token::No, Token::With] => 3,
+        _ => 0,
+    };
+    let end = tokens
+        .iter()
+        .nth_back(spare)
+        .and_then(|it| query.get(..it.end as usize));
+    end.ok_or_else(|| syntax_error("incomplete statement"))
+}
+
 pub(super) fn last_token_but_one(statement: &str) -> Parsed<Option<Token>> {
     Ok(tokens(statement)?.iter().nth_back(1).map(ScanToken::token))
 }

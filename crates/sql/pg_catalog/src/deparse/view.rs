@@ -18,7 +18,7 @@ use crate::class::Class;
 
 impl Mirror {
     pub(crate) fn view_definition(&self, view: Oid) -> Option<String> {
-        let view = self.catalog().view(view)?;
+        let view = self.catalog().query_of(view)?;
         let view = match (self.catalog().speller)(&self.namespace, &Object::View(view.clone())) {
             Some(Object::View(explicit)) => explicit,
             _ => view.clone(),

@@ -37,10 +37,6 @@ pub const RELATIONS: &[Definition] = &[
         pg_largeobject_metadata 2995: oid oid, lomowner oid, lomacl _text
     },
     relation! {
-        pg_matviews 12038: schemaname name, matviewname name, matviewowner name, tablespace name,
-        hasindexes bool, ispopulated bool, definition text
-    },
-    relation! {
         pg_parameter_acl 6243: oid oid, parname text, paracl _text
     },
     relation! {

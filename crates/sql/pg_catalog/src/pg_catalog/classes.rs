@@ -26,7 +26,7 @@ pub const RELATIONS: &[Definition] = &[
         relowner oid = class.owner(),
         relam oid = match class {
             Class::Made(Index(_, index)) => indexes::method(index.method).0,
-            _ if class.kind() == 'r' => indexes::HEAP.0,
+            _ if matches!(class.kind(), 'r' | 'm') => indexes::HEAP.0,
             _ => NO_OID,
         },
         relfilenode oid = class.storage().unwrap_or(NO_OID),
@@ -45,12 +45,12 @@ pub const RELATIONS: &[Definition] = &[
             // A partition's bound is checked too, and has no name.
             table.row_rules.checks.iter().filter(|it| !it.name.is_empty()).count()
         }),
-        relhasrules bool = class.kind() == 'v',
+        relhasrules bool = matches!(class.kind(), 'v' | 'm'),
         relhastriggers bool = has_triggers(mirror, class),
         relhassubclass bool = class.is_partitioned(),
         relrowsecurity bool = false,
         relforcerowsecurity bool = false,
-        relispopulated bool = true,
+        relispopulated bool = class.is_populated(),
         relreplident char = class.table().map_or('n', |it| it.replica_identity.letter()),
         relispartition bool = class.parent().is_some(),
         relrewrite oid = NO_OID,
@@ -116,7 +116,7 @@ pub const RELATIONS: &[Definition] = &[
         seqcycle bool = sequence.cycles,
     },
     relation! {
-        pg_rewrite 2618, Catalog |mirror| for view in mirror.catalog().views() =>
+        pg_rewrite 2618, Catalog |mirror| for view in mirror.catalog().queries() =>
         oid oid = rule_oid(view),
         rulename name = "_RETURN",
         ev_class oid = view.oid,

@@ -132,7 +132,7 @@ impl<'a> Dependencies<'a> {
         mirror.classes().for_each(|class| all.add_class(class));
         (mirror.constraints()).for_each(|(table, it)| all.add_constraint(table, it));
         catalog.sequences().for_each(|it| all.add_owner(it));
-        catalog.views().for_each(|view| all.add_rule(view));
+        catalog.queries().for_each(|view| all.add_rule(view));
         all.add_routines_and_triggers();
         for default in defaults(mirror) {
             let address = (PG_ATTRDEF, default.oid, 0);

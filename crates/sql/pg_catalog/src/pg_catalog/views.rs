@@ -27,6 +27,16 @@ pub const RELATIONS: &[Definition] = &[
         definition text = mirror.view_definition(it.oid()),
     },
     relation! {
+        pg_matviews 12038, Catalog |mirror| for it in mirror.classes().filter(|it| it.kind() == 'm') =>
+        schemaname name = mirror.schema_name(it.schema()),
+        matviewname name = it.name(),
+        matviewowner name = mirror.role_name(it.owner()),
+        tablespace name,
+        hasindexes bool = it.table().is_some_and(|it| !it.indexes.is_empty()),
+        ispopulated bool = it.is_populated(),
+        definition text = mirror.view_definition(it.oid()),
+    },
+    relation! {
         pg_indexes 12043, Catalog |mirror| for (table, index) in mirror.indexes() =>
         schemaname name = mirror.schema_name(table.schema),
         tablename name = &table.name,

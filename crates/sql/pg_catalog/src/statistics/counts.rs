@@ -37,7 +37,7 @@ const INDEXES: Definition = relation! {
 
 /// Tools list tables by this one. There are no blocks to count.
 const BLOCKS: Definition = relation! {
-    pg_statio_all_tables 12170, Catalog |mirror| for it in mirror.classes().filter(|it| it.kind() == 'r') =>
+    pg_statio_all_tables 12170, Catalog |mirror| for it in mirror.classes().filter(|it| matches!(it.kind(), 'r' | 'm')) =>
     relid oid = it.oid(),
     schemaname name = mirror.schema_name(it.schema()),
     relname name = it.name(),

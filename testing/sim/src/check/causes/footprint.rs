@@ -8,7 +8,9 @@ use std::ops::RangeInclusive;
 
 /// Advisory locks count as the rows of a table with this name.
 const ADVISORY: &str = "advisory locks";
-const DEFINING: [&str; 6] = ["alter", "comment", "create", "drop", "lock", "truncate"];
+const DEFINING: [&str; 8] = [
+    "alter", "comment", "create", "drop", "lock", "refresh", "reindex", "truncate",
+];
 const WRITING: [&str; 4] = ["delete", "insert", "merge", "update"];
 /// The word after any of these names a table, a view or an index.
 const BEFORE_A_TABLE: [&str; 12] = [

@@ -134,10 +134,14 @@ fn may_change_meanings(command: &Command) -> bool {
     use Command::*;
     match command {
         CreateSchema(..) | CreateExtension(..) | CreateTable(..) | CreateSequence(..) => true,
-        CreateView(..) | CreateEnum(..) | CreateComposite(..) | CreateDomain(..) => true,
+        CreateView(..)
+        | CreateMaterializedView(..)
+        | CreateEnum(..)
+        | CreateComposite(..)
+        | CreateDomain(..) => true,
         Alter(..) | Drop(..) | DropOwned(..) | Routine(..) => true,
         CreateDatabase(..) | Configure(..) | CreateIndex(..) | Comment(..) | Trigger(..) => false,
-        Publish(..) | Truncate(..) | Reindex(..) | Lock(..) | CreateRole(..) => false,
+        Publish(..) | Truncate(..) | Refresh(..) | Reindex(..) | Lock(..) | CreateRole(..) => false,
         AlterRole(..) | GrantRole(..) | Grant(..) | ReassignOwned(..) => false,
         DiscardTemporary => false,
     }

@@ -46,7 +46,10 @@ fn disturbs(command: &Command, old: &Table, new: &Table) -> bool {
                 && alter.name.name == old.name
                 && !alter.actions.iter().all(only_names)
         }
-        Command::CreateIndex(_) | Command::Reindex(..) | Command::Truncate(_) => true,
+        Command::CreateIndex(_)
+        | Command::Reindex(..)
+        | Command::Truncate(_)
+        | Command::Refresh(_) => true,
         Command::Drop(_) => new.indexes.len() < old.indexes.len(),
         _ => false,
     }

@@ -1,7 +1,9 @@
 //! Runs definitions: the catalog's part is left to an [`Author`], and the rows' part is done here.
 
 mod check_index;
+mod fill;
 mod in_use;
+mod refresh;
 mod renewal;
 mod rewrite;
 mod validate;
@@ -65,12 +67,25 @@ impl Executor {
             .warnings
             .drain(..)
             .for_each(|it| sink.warning(&it));
+        if let Command::Refresh(refresh) = command
+            && refresh.with_data
+        {
+            Box::pin(self.refresh(&refresh.name, &settled, session_state, author.txn)).await?;
+        }
         author.store(&settled).await?;
+        if let Command::CreateMaterializedView(create) = command
+            && let Some(table) = settled.new_table().filter(|_| create.with_data)
+        {
+            let filling = self.populate(table, fill::Contents::Empty, session_state, txn);
+            return Ok(CommandTag::Select(Box::pin(filling).await?));
+        }
         if let Command::CreateTable(create) = &definition.command
             && let Some(query) = &create.source
             && let Some(table) = settled.new_table()
         {
-            let count = self.fill(table, query, session_state, txn).await?;
+            let count = self
+                .fill_new_table(table, query, session_state, txn)
+                .await?;
             return Ok(CommandTag::Select(count));
         }
         Ok(CommandTag::Plain(definition.tag))

@@ -1,19 +1,16 @@
-//! Pads, fills and indexes a table that nobody else can be writing.
+//! Pads, rewrites and indexes a table that nobody else can be writing.
 
 use std::rc::Rc;
-use std::sync::Arc;
 
 use base::Key;
-use binder::Inference;
 use binder::definition::{Alteration, Work};
 use catalog::{Catalog, Index, IndexState, Object, Oid, Relation, Sequence, Source, Table};
 use catalog_store::{TableRows, duplicate_in};
 use coordinator::{Change, Reader, Transaction, TxnError};
-use parser::ast::{Query, Statement};
-use planner::{PlanContext, Root, Target};
-use types::{Expr, SqlError, SqlState, key};
+use planner::{PlanContext, Target};
+use types::{SqlError, SqlState, key};
 
-use crate::execute::{Context, Executor, Row, Run, Stream};
+use crate::execute::{Context, Executor, Row, Run};
 use crate::{Failure, SessionState};
 
 /// A request is closed once it is this large, so that it fits in a frame.
@@ -40,61 +37,6 @@ impl Executor {
             }
         }
         Ok(())
-    }
-
-    /// Inserts a query's rows in a table that has just been made from it, and counts them.
-    pub(super) async fn fill(
-        &self,
-        table: &Rc<Table>,
-        query: &Query,
-        session_state: &SessionState,
-        txn: &mut Transaction,
-    ) -> Result<u64, Failure> {
-        let statement = Statement::Select(query.clone().into());
-        let plan = loop {
-            // The query is bound as any other would be now, but cannot name the table that it fills.
-            let mut names = self.names(session_state, txn).await?;
-            names.catalog =
-                (session_state.draft.borrow_mut()).for_filling(table.oid, &names.catalog);
-            let bound = binder::bind(&statement, &names, &[], Inference::FirstUse)?;
-            let plan = planner::plan(bound, &names.catalog)?;
-            if let Some(plan) = self.admit(plan.into(), session_state, txn).await? {
-                break plan;
-            }
-        };
-        session_state.draft.borrow_mut().rely_on(&plan.permit);
-        session_state.draft.borrow_mut().note_write();
-        let given = plan.description.columns.iter().flatten();
-        let made = table.visible_columns().map(|(_, it)| (it.ty, it.modifier));
-        if !given.map(|it| (it.ty, it.lasting_modifier())).eq(made) {
-            return Err(Failure::concurrent_definition(None));
-        }
-        let Root::Query(root) = &plan.root else {
-            return Err(SqlError::internal("a table is filled from a query").into());
-        };
-        let run = Run::new(&plan, &Arc::default(), txn);
-        let cx = Context::new(self, session_state, &run, txn);
-        cx.evaluate_alone(&plan.input_checks, &[]).await?;
-        let given = table
-            .visible_columns()
-            .map(|(position, _)| Expr::Column(position));
-        let hidden = table
-            .columns
-            .iter()
-            .filter(|it| !it.is_visible())
-            .map(|it| it.default());
-        let values: Vec<_> = given.chain(hidden).collect();
-        let (mut stream, mut count) = (Stream::open(root, &run.parameters), 0);
-        let storing = async {
-            while let Some(rows) = stream.next(&cx).await? {
-                count += rows.len() as u64;
-                let rows = cx.evaluate(&values, &rows, &[]).await?;
-                cx.change_log().log_first_rows(table, &rows).await?;
-                cx.store_rows(table, rows).await?;
-            }
-            Ok(count)
-        };
-        cx.check_reads_after_locks(storing.await).await
     }
 }
 
@@ -175,7 +117,7 @@ impl Context<'_> {
             }
             self.breathe(1);
         }
-        self.insert_all(table, changes).await
+        self.write_all(table, changes).await
     }
 
     /// Returns the index's table, if the index is left unreadable.
@@ -279,10 +221,10 @@ impl Context<'_> {
                 }
                 self.breathe(1);
                 if entries.len() > rows.len().max(self.batch_rows()) {
-                    self.insert_all(table, std::mem::take(&mut entries)).await?;
+                    self.write_all(table, std::mem::take(&mut entries)).await?;
                 }
             }
-            self.insert_all(table, entries).await?;
+            self.write_all(table, entries).await?;
         }
         Ok(excused)
     }
@@ -297,8 +239,12 @@ impl Context<'_> {
         Ok(entries.map(|it| (it.key, Change::Insert(it.row))))
     }
 
-    /// Into storage that is new, so that any clash is between two of the table's rows.
-    async fn insert_all(&self, table: &Table, changes: Vec<(Key, Change)>) -> Result<(), Failure> {
+    /// Nobody else writes that storage, so any clash is between two of the table's rows.
+    pub(super) async fn write_all(
+        &self,
+        table: &Table,
+        changes: Vec<(Key, Change)>,
+    ) -> Result<(), Failure> {
         let mut changes = changes.into_iter().peekable();
         while changes.peek().is_some() {
             resources::room::check_growth(self.executor.placement.room())?;

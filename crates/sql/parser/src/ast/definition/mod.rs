@@ -42,6 +42,8 @@ pub enum Command {
     CreateIndex(CreateIndex),
     CreateSequence(CreateSequence),
     CreateView(CreateView),
+    CreateMaterializedView(CreateMaterializedView),
+    Refresh(Refresh),
     CreateEnum(QualifiedName, Vec<String>),
     CreateComposite(QualifiedName, Vec<ColumnDefinition>),
     /// A domain is defined as a column is.
@@ -76,6 +78,7 @@ pub enum Kind {
     Table,
     Index,
     View,
+    MaterializedView,
     Sequence,
     Domain,
     Type,
@@ -92,6 +95,7 @@ impl Kind {
             Self::Table => "table",
             Self::Index => "index",
             Self::View => "view",
+            Self::MaterializedView => "materialized view",
             Self::Sequence => "sequence",
             Self::Domain => "domain",
             Self::Type => "type",
@@ -164,6 +168,22 @@ pub struct CreateView {
     /// As text, which is how it is kept.
     pub query: String,
     pub or_replace: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateMaterializedView {
+    pub view: CreateView,
+    pub options: Vec<StorageOption>,
+    pub if_not_exists: bool,
+    pub with_data: bool,
+}
+
+/// `REFRESH MATERIALIZED VIEW`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Refresh {
+    pub name: QualifiedName,
+    pub is_concurrent: bool,
+    pub with_data: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -6,6 +6,7 @@ mod cluster;
 mod column;
 mod constraint;
 mod index;
+mod materialized_view;
 mod object;
 mod partition;
 mod publication;
@@ -43,6 +44,10 @@ pub fn definition(node: NodeEnum, text: &str) -> Parsed<Definition> {
         NodeEnum::CreatePublicationStmt(it) => publication::create(it)?,
         NodeEnum::AlterPublicationStmt(it) => publication::alter(it)?,
         NodeEnum::CreateStmt(it) => table::create(it)?,
+        NodeEnum::CreateTableAsStmt(it) if it.objtype() == pg::ObjectType::ObjectMatview => {
+            materialized_view::create(*it, text)?
+        }
+        NodeEnum::RefreshMatViewStmt(it) => materialized_view::refresh(it)?,
         NodeEnum::CreateTableAsStmt(it) => table::create_as(*it)?,
         NodeEnum::IndexStmt(it) => index::create(*it)?,
         NodeEnum::ReindexStmt(it) => index::reindex(it)?,
@@ -146,6 +151,7 @@ impl From<Command> for Definition {
             Kind::Table => ("ALTER TABLE", "DROP TABLE"),
             Kind::Index => ("ALTER INDEX", "DROP INDEX"),
             Kind::View => ("ALTER VIEW", "DROP VIEW"),
+            Kind::MaterializedView => ("ALTER MATERIALIZED VIEW", "DROP MATERIALIZED VIEW"),
             Kind::Sequence => ("ALTER SEQUENCE", "DROP SEQUENCE"),
             Kind::Domain => ("ALTER DOMAIN", "DROP DOMAIN"),
             Kind::Type => ("ALTER TYPE", "DROP TYPE"),
@@ -163,6 +169,8 @@ impl From<Command> for Definition {
             Command::CreateIndex(_) => "CREATE INDEX",
             Command::CreateSequence(_) => "CREATE SEQUENCE",
             Command::CreateView(_) => "CREATE VIEW",
+            Command::CreateMaterializedView(_) => "CREATE MATERIALIZED VIEW",
+            Command::Refresh(_) => "REFRESH MATERIALIZED VIEW",
             Command::CreateEnum(..) | Command::CreateComposite(..) => "CREATE TYPE",
             Command::CreateDomain(..) => "CREATE DOMAIN",
             Command::Alter(alter) => tags(alter.kind).0,
@@ -206,7 +214,7 @@ fn kind(verb: &str, object: pg::ObjectType) -> Parsed<Kind> {
         Object::ObjectSequence => Kind::Sequence,
         Object::ObjectDomain => Kind::Domain,
         Object::ObjectType => Kind::Type,
-        Object::ObjectMatview => return Err(SqlError::unsupported("a materialized view")),
+        Object::ObjectMatview => Kind::MaterializedView,
         other => {
             let object = other.as_str_name().trim_start_matches("OBJECT_");
             let feature = format!("{verb} {}", object.replace('_', " "));

@@ -5,7 +5,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
 
 use super::{
-    behavior, check_tablespace, column, constraint, kind, new_relation, relation, relations,
+    behavior, check_tablespace, column, constraint, new_relation, relation, relations,
     storage_options,
 };
 use crate::ast::definition::{
@@ -101,7 +101,6 @@ fn like(clause: pg::TableLikeClause) -> Parsed<Like> {
 }
 
 pub fn create_as(statement: pg::CreateTableAsStmt) -> Parsed<Command> {
-    kind("CREATE", statement.objtype())?;
     let pg::CreateTableAsStmt {
         query,
         into,

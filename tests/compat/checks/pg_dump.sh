@@ -9,6 +9,7 @@ contents() {
 
 fill() {
   sql -f "$ROOT/tests/tools/shop.sql"
+  sql -f "$ROOT/tests/tools/rules.sql"
   pgbench --initialize --quiet --foreign-keys
   pgbench --transactions 100
 }

@@ -132,6 +132,15 @@ impl Activity {
         name.clone_into(&mut self.progress.borrow_mut().application);
     }
 
+    /// The text that is being run, unless only a part of it has been kept.
+    pub fn query(&self) -> Option<String> {
+        let progress = self.progress.borrow();
+        match &*progress.original {
+            "" => (progress.shown.as_ref()?.0.whole.as_deref()).map(str::to_owned),
+            text => (text.len() + size_of::<char>() <= MAX_SHOWN_BYTES).then(|| text.to_owned()),
+        }
+    }
+
     pub fn address(&self) -> Option<SocketAddr> {
         self.client.get()?.address
     }

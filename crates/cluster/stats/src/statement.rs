@@ -15,6 +15,8 @@ const MAX_FOOTPRINTS: usize = 16;
 pub struct Statement {
     /// As its client sent it, unless it is secret.
     pub(crate) written: Box<str>,
+    /// All that was sent with it, for `current_query`. No other session is shown this.
+    pub whole: Option<Arc<str>>,
     /// With parameters in place of its constants.
     pub(crate) general: Arc<str>,
     /// The same for all statements that differ only in constants, spacing and comments.
@@ -66,6 +68,7 @@ impl Statement {
     pub fn new(written: String, general: String, fingerprint: u64, is_secret: bool) -> Self {
         Self {
             written: written.into(),
+            whole: None,
             general: general.into(),
             fingerprint,
             is_secret,

@@ -7,8 +7,8 @@ use imbl::{OrdMap, OrdSet};
 use types::{Expr, Locale, Operation, Type, Value};
 
 use crate::{
-    Cluster, Constraint, DefaultAcl, Extension, ForeignKey, Gate, Index, Object, Oid, Publication,
-    Routine, Schema, Sequence, Table, Trigger, UserType, View,
+    Cluster, Constraint, DefaultAcl, EventTrigger, Extension, ForeignKey, Gate, Index, Object, Oid,
+    Publication, Routine, Schema, Sequence, Table, Trigger, UserType, View,
 };
 
 /// Listings are in the order of [`Oid`]s.
@@ -171,6 +171,7 @@ impl Catalog {
     accessors! {
         Schema: schemas, schema;
         Extension: extensions, extension;
+        EventTrigger: event_triggers, event_trigger;
         Table: tables, table;
         View: views, view;
         Sequence: sequences, sequence;
@@ -234,8 +235,13 @@ impl Catalog {
     }
 
     pub fn trigger(&self, oid: Oid) -> Option<(&Rc<Table>, &Trigger)> {
-        let table = self.table(*self.holders.get(&oid)?)?;
+        let table = self.table_or_facade(*self.holders.get(&oid)?)?;
         Some((table, table.trigger(oid)?))
+    }
+
+    pub fn rewrite_rule(&self, oid: Oid) -> Option<(&Rc<Table>, &crate::RewriteRule)> {
+        let table = self.table_or_facade(*self.holders.get(&oid)?)?;
+        Some((table, table.rewrite_rules.iter().find(|it| it.oid == oid)?))
     }
 
     /// All that have this name, in any schema.
@@ -422,7 +428,10 @@ impl Catalog {
             }
             Object::Routine(it) => drop(self.routines.insert((it.name.clone(), it.schema, oid))),
             Object::Publication(_) => drop(self.publications.insert(oid)),
-            Object::View(_) | Object::Sequence(_) | Object::DefaultAcl(_) => {}
+            Object::View(_)
+            | Object::Sequence(_)
+            | Object::DefaultAcl(_)
+            | Object::EventTrigger(_) => {}
         }
         self.objects.insert(oid, object);
     }
@@ -493,8 +502,9 @@ fn give_up<Name: Ord + Clone>(names: &mut OrdMap<Name, Oid>, name: &Name, bearer
 
 fn parts(object: &Object) -> impl Iterator<Item = Oid> {
     let parts = match object {
-        Object::Table(table) => {
+        _ if let Some(table) = object.table_or_facade() => {
             let constraints = table.constraints.iter().map(|it| it.oid);
+            let constraints = constraints.chain(table.rewrite_rules.iter().map(|it| it.oid));
             let constraints = constraints.chain(table.triggers.iter().map(|it| it.oid));
             (table.all_indexes().map(|it| it.oid).chain(constraints)).collect()
         }

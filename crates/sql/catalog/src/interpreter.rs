@@ -185,7 +185,7 @@ impl Table {
             crate::Rule::Check(condition) => Some(condition),
             _ => None,
         });
-        let conditions = self.triggers.iter().flat_map(|it| &it.condition);
+        let conditions = self.conditions();
         let mut all = defaults
             .chain(checks)
             .chain(conditions)

@@ -88,6 +88,7 @@ impl Catalog {
                 | Object::Setting(_)
                 | Object::DefaultAcl(_)
                 | Object::Extension(_)
+                | Object::EventTrigger(_)
                 | Object::Publication(_)
                 | Object::Schema(_) => Substance::Nominal,
             },

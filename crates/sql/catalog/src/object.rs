@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use types::Type;
 
 use crate::{
-    Acl, Database, DefaultAcl, Extension, Grant, Privileges, Publication, Role, Routine, Sequence,
-    Setting, Table, UserType, View,
+    Acl, Database, DefaultAcl, EventTrigger, Extension, Grant, Privileges, Publication, Role,
+    Routine, Sequence, Setting, Table, UserType, View,
 };
 
 /// Names an object for life. No two in a cluster share one, but for each database's `public`.
@@ -100,6 +100,7 @@ pub enum Object {
     #[serde(rename = "Enum")]
     UserType(Rc<UserType>),
     Publication(Rc<Publication>),
+    EventTrigger(Rc<EventTrigger>),
 }
 
 impl Object {
@@ -112,6 +113,7 @@ impl Object {
             Self::Schema(schema) => schema.oid,
             Self::Extension(extension) => extension.oid,
             Self::Publication(publication) => publication.oid,
+            Self::EventTrigger(trigger) => trigger.oid,
             Self::Table(table) => table.oid,
             Self::View(view) => view.oid,
             Self::Sequence(sequence) => sequence.oid,
@@ -129,6 +131,7 @@ impl Object {
             Self::Schema(schema) => &schema.name,
             Self::Extension(extension) => &extension.name,
             Self::Publication(publication) => &publication.name,
+            Self::EventTrigger(trigger) => &trigger.name,
             Self::Table(table) => &table.name,
             Self::View(view) => &view.name,
             Self::Sequence(sequence) => &sequence.name,
@@ -157,6 +160,7 @@ impl Object {
             Self::Sequence(it) => Rc::<Sequence>::downgrade(it),
             Self::Routine(it) => Rc::<Routine>::downgrade(it),
             Self::UserType(it) => Rc::<UserType>::downgrade(it),
+            Self::EventTrigger(it) => Rc::<EventTrigger>::downgrade(it),
         }
     }
 
@@ -167,6 +171,7 @@ impl Object {
             Self::DefaultAcl(default) => default.schema,
             Self::Extension(extension) => extension.schema,
             Self::Publication(_) => None,
+            Self::EventTrigger(_) => None,
             Self::Table(table) => Some(table.schema),
             Self::View(view) => Some(view.schema),
             Self::Sequence(sequence) => Some(sequence.schema),
@@ -210,6 +215,7 @@ wrap!(
     Database,
     DefaultAcl,
     Extension,
+    EventTrigger,
     Role,
     Setting,
     Schema,

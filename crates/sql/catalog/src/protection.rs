@@ -31,6 +31,7 @@ impl Object {
             // Like a database, each is of a kind that no default privileges apply to.
             Self::Extension(it) => (Securable::Database, it.owner, &it.acl),
             Self::Publication(it) => (Securable::Database, it.owner, &it.acl),
+            Self::EventTrigger(it) => (Securable::Database, it.owner, &it.acl),
             Self::Table(it) => (Securable::Table, it.owner, &it.acl),
             Self::View(it) => (Securable::Table, it.owner, &it.acl),
             Self::Sequence(it) => (Securable::Sequence, it.owner, &it.acl),
@@ -55,6 +56,7 @@ impl Object {
             Self::Schema(it) => fields!(it),
             Self::Extension(it) => fields!(it),
             Self::Publication(it) => fields!(it),
+            Self::EventTrigger(it) => fields!(it),
             Self::Table(it) => fields!(it),
             Self::View(it) => fields!(it),
             Self::Sequence(it) => fields!(it),
@@ -120,6 +122,7 @@ impl Object {
             Self::Extension(_) => "extension",
             Self::Publication(_) => "publication",
             Self::Table(it) if it.materialized.is_some() => "materialized view",
+            Self::EventTrigger(_) => "event trigger",
             Self::Table(_) => "table",
             Self::View(_) => "view",
             Self::Sequence(_) => "sequence",

@@ -66,6 +66,7 @@ pub enum RoutineType {
     /// `refcursor`, which is a cursor's name and is passed as text.
     Cursor,
     Trigger,
+    EventTrigger,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -276,9 +277,14 @@ impl RoutineType {
     pub fn pseudo(name: &str) -> Option<Self> {
         match name {
             "trigger" => Some(Self::Trigger),
+            "event_trigger" => Some(Self::EventTrigger),
             "refcursor" => Some(Self::Cursor),
             _ => Pattern::polymorphic(name).map(|it| Self::Polymorphic(it.oid())),
         }
+    }
+
+    pub fn is_trigger(self) -> bool {
+        matches!(self, Self::Trigger | Self::EventTrigger)
     }
 
     pub fn pattern(self) -> Pattern {
@@ -288,6 +294,7 @@ impl RoutineType {
                 .and_then(Pattern::polymorphic))
             .unwrap_or(Pattern::AnyElement),
             Self::Cursor => Pattern::Exactly(Type::Text),
+            Self::EventTrigger => Pattern::Exactly(Type::Void),
             Self::Trigger => Pattern::Exactly(Type::Record),
         }
     }

@@ -46,6 +46,8 @@ pub struct Table {
     /// In the order of their names, in which they fire.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub triggers: Vec<crate::Trigger>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rewrite_rules: Vec<crate::RewriteRule>,
     pub persistence: Persistence,
     /// Only a temporary table has any but the default, so it is never stored.
     #[serde(skip)]
@@ -150,6 +152,7 @@ impl Table {
             indexes: Vec::new(),
             constraints: Vec::new(),
             triggers: Vec::new(),
+            rewrite_rules: Vec::new(),
             persistence: Persistence::Permanent,
             on_commit: crate::OnCommit::PreserveRows,
             replica_identity: crate::ReplicaIdentity::Default,

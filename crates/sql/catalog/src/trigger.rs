@@ -31,6 +31,7 @@ pub struct Trigger {
 pub enum TriggerTiming {
     Before,
     After,
+    InsteadOf,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,11 +58,28 @@ pub enum Firing {
     Always,
 }
 
+impl Firing {
+    pub fn is_on(self) -> bool {
+        matches!(self, Self::Origin | Self::Always)
+    }
+
+    /// As PostgreSQL's catalogs show it.
+    pub fn letter(self) -> char {
+        match self {
+            Self::Origin => 'O',
+            Self::Disabled => 'D',
+            Self::Replica => 'R',
+            Self::Always => 'A',
+        }
+    }
+}
+
 impl TriggerTiming {
     pub fn word(self) -> &'static str {
         match self {
             Self::Before => "BEFORE",
             Self::After => "AFTER",
+            Self::InsteadOf => "INSTEAD OF",
         }
     }
 }
@@ -115,7 +133,7 @@ impl Table {
             |column: &usize| assigned.contains(column) || self.is_regenerated(*column, assigned);
         self.triggers.iter().filter(move |it| {
             let is_aimed = event == TriggerEvent::Update && !it.columns.is_empty();
-            matches!(it.firing, Firing::Origin | Firing::Always)
+            it.firing.is_on()
                 && it.events.contains(&event)
                 && (!is_aimed || it.columns.iter().any(changes))
         })

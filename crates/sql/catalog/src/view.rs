@@ -39,6 +39,9 @@ pub struct View {
     /// An older one chooses among overloads as if each domain were its base type.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub tells_domains_apart: bool,
+    /// Present if it has triggers or rules. See [`to_facade`](Self::to_facade).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub facade: Option<std::rc::Rc<crate::Table>>,
     pub comment: Option<String>,
 }
 

@@ -202,6 +202,9 @@ impl StatementCache {
     }
 }
 
+/// The longest text of a query that `current_query` can give.
+const MAX_KEPT_QUERY_BYTES: usize = 1024;
+
 pub fn script(
     statements: Vec<Statement>,
     wordings: Vec<Wording>,
@@ -211,19 +214,19 @@ pub fn script(
 ) -> Script {
     let charge = Rc::new(charge);
     let prepared = |(statement, text): (_, Wording)| {
+        // A query's long text is mostly data, and is not worth a copy.
+        let is_kept = text.whole.len() <= MAX_KEPT_QUERY_BYTES
+            || matches!(statement, Statement::Definition(_) | Statement::Do(_));
+        let mut counted =
+            stats::Statement::new(text.written, text.general, text.fingerprint, text.is_secret);
+        counted.whole = is_kept.then_some(text.whole);
         Rc::new(Prepared {
             statement,
             declared: declared.to_vec(),
             inference,
             plans: Rc::default(),
             track_record: Rc::default(),
-            counted: stats::Statement::new(
-                text.written,
-                text.general,
-                text.fingerprint,
-                text.is_secret,
-            )
-            .into(),
+            counted: counted.into(),
             early_record: TrackRecord::default(),
             last_plan: 0.into(),
             charge: charge.clone(),

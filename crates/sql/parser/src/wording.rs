@@ -1,6 +1,7 @@
 //! A statement's text as the statistics show it, and the fingerprint by which they group it.
 
 use std::fmt::Write;
+use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -14,6 +15,8 @@ const MAX_GENERAL_BYTES: usize = 4096;
 pub struct Wording {
     /// As it was sent, unless it may set a password.
     pub written: String,
+    /// All that was sent, with any other statements.
+    pub whole: Arc<str>,
     /// With a parameter in place of each constant.
     pub general: String,
     /// The same for all texts that differ only in constants, spacing, comments and the case of words.
@@ -70,10 +73,15 @@ impl Wording {
                 (start, is_empty) = (end, true);
             }
         }
+        let whole = Arc::<str>::from(text);
+        let of = |piece| Self {
+            whole: whole.clone(),
+            ..Self::of(piece)
+        };
         match pieces.len() == count {
-            true => pieces.into_iter().map(Self::of).collect(),
+            true => pieces.into_iter().map(of).collect(),
             // Some statement has semicolons of its own.
-            false => vec![Self::of(text); count],
+            false => vec![of(text); count],
         }
     }
 
@@ -125,6 +133,7 @@ impl Wording {
         }
         Self {
             written: clipped(if is_secret { &general } else { text }, MAX_WRITTEN_BYTES).to_owned(),
+            whole: Arc::default(),
             general: clipped(&general, MAX_GENERAL_BYTES).to_owned(),
             fingerprint,
             is_secret,

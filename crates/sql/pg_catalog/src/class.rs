@@ -108,6 +108,11 @@ impl<'a> Class<'a> {
         !self.table().is_some_and(|it| it.is_unpopulated())
     }
 
+    pub fn has_rules(self) -> bool {
+        matches!(self.kind(), 'v' | 'm')
+            || self.table().is_some_and(|it| !it.rewrite_rules.is_empty())
+    }
+
     pub fn comment(self) -> Option<&'a str> {
         match self {
             Self::Made(Table(table)) => table.comment.as_deref(),

@@ -30,6 +30,7 @@ mod type_names;
 pub use cluster::{Cluster, NodeRow, ShardRow};
 pub use deparse::show_key;
 pub use mirror::{Mirror, Mirrors};
+pub use pg_catalog::event_triggers::Change;
 pub use pg_catalog::replication::{SlotReader, SlotRow, published_tables};
 pub use relation::{Positions, Relation, Source};
 pub use rows::Rows;

@@ -119,6 +119,8 @@ pub(crate) fn is_blind(write: &Write, writes: usize) -> bool {
 fn may_be_written_blind(table: &catalog::Table) -> bool {
     use catalog::TableKind;
     match table.kind() {
+        // A view's rows go to its triggers.
+        _ if table.is_facade() => false,
         TableKind::Permanent | TableKind::Unlogged | TableKind::Partitioned(_) => true,
         // Its session's lease must be checked against a snapshot.
         TableKind::Temporary | TableKind::Materialized => false,

@@ -100,6 +100,7 @@ impl Fitness {
 
 fn obstacle_in(write: &Write) -> Obstacle {
     match &write.method {
+        _ if write.target.table.is_facade() => "its view has a trigger or a rule",
         _ if write.target.table.schema.is_temporary() => "its table is temporary",
         Method::Insert(_) if write.looks_up_parents() => {
             "it has a foreign key to something other than a primary key"

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use catalog::{Body, Catalog, Oid, Routine, RoutineKind, RoutineType, Support};
+use catalog::{Body, Catalog, Oid, Routine, RoutineKind, Support};
 use types::Expr;
 
 /// As in PostgreSQL, a longer name is cut short.
@@ -108,5 +108,5 @@ fn named_in(text: &str, indirections: &[&str], catalog: &Catalog) -> Option<Vec<
 }
 
 fn is_for_queries(routine: &Routine) -> bool {
-    routine.kind != RoutineKind::Procedure && routine.returns != RoutineType::Trigger
+    routine.kind != RoutineKind::Procedure && !routine.returns.is_trigger()
 }

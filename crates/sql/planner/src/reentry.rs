@@ -143,7 +143,7 @@ impl Reentry {
         for it in fired.filter(|it| it.level == level) {
             self.add_routine(
                 it.function,
-                (it.timing, it.level) == (TriggerTiming::Before, TriggerLevel::Row),
+                it.timing != TriggerTiming::After && it.level == TriggerLevel::Row,
                 catalog,
             );
             self.add_calls(&it.condition, catalog);

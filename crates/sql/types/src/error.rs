@@ -146,6 +146,7 @@ impl SqlState {
     pub const RAISE_EXCEPTION: Self = Self(*b"P0001");
     pub const NO_DATA_FOUND: Self = Self(*b"P0002");
     pub const TOO_MANY_ROWS: Self = Self(*b"P0003");
+    pub const EVENT_TRIGGER_PROTOCOL_VIOLATED: Self = Self(*b"39P03");
     pub const ASSERT_FAILURE: Self = Self(*b"P0004");
     pub const INTERNAL_ERROR: Self = Self(*b"XX000");
     pub const INDEX_CORRUPTED: Self = Self(*b"XX002");

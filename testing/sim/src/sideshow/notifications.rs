@@ -3,6 +3,8 @@
 //! A trigger notifies whenever a counter is raised. So a listener must hear each counter's values one
 //! after another, with none missing, repeated or undone: from at most the one after the value that it
 //! read once it was listening, and up to at least the last that it read.
+//!
+//! Some counters are raised through a view's trigger, and a rule must keep them from being deleted.
 
 use std::time::Duration;
 
@@ -22,7 +24,12 @@ const SCHEMA: &str = "
     INSERT INTO bells VALUES (0, 0), (1, 0);
     CREATE FUNCTION ring() RETURNS trigger LANGUAGE plpgsql AS
         $$ BEGIN PERFORM pg_notify('bell' || NEW.id, NEW.rings::text); RETURN NULL; END $$;
-    CREATE TRIGGER ring AFTER UPDATE ON bells FOR EACH ROW EXECUTE FUNCTION ring()";
+    CREATE TRIGGER ring AFTER UPDATE ON bells FOR EACH ROW EXECUTE FUNCTION ring();
+    CREATE RULE no_delete AS ON DELETE TO bells DO INSTEAD NOTHING;
+    CREATE VIEW ropes AS SELECT id FROM bells;
+    CREATE FUNCTION pull() RETURNS trigger LANGUAGE plpgsql AS
+        $$ BEGIN UPDATE bells SET rings = rings + 1 WHERE id = NEW.id; RETURN NEW; END $$;
+    CREATE TRIGGER pull INSTEAD OF INSERT ON ropes FOR EACH ROW EXECUTE FUNCTION pull()";
 const BELLS: usize = 2;
 /// How often a listener asks again for what an outage has held up.
 const MAX_WAITS: usize = 2000;
@@ -54,7 +61,9 @@ impl Sideshow for Bells {
 /// Raises a counter in one of several ways. Returns what the client heard meanwhile.
 async fn ring(stage: &mut Stage<'_>, bell: usize) -> Result<Vec<String>, Halt> {
     let raise = &*format!("UPDATE bells SET rings = rings + 1 WHERE id = {bell}");
-    let ways: [&[&str]; 4] = [
+    let pull = &*format!("INSERT INTO ropes VALUES ({bell})");
+    let ways: [&[&str]; 5] = [
+        &[pull, "DELETE FROM bells WHERE id = 0"],
         &[raise],
         &["BEGIN", raise, raise, "COMMIT"],
         &["BEGIN", raise, "ROLLBACK"],

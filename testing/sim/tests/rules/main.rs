@@ -49,6 +49,7 @@ mod read_then_write;
 mod reads;
 mod refreshes;
 mod rewinds;
+mod rewritten_writes;
 mod routes;
 mod savepoints;
 mod sequences;

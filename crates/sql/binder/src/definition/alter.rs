@@ -100,6 +100,7 @@ impl Editor<'_> {
             (Kind::View, Action::Column(_, ColumnAction::SetDefault(_))) => {
                 Err(SqlError::unsupported("a default on a column of a view"))
             }
+            (Kind::EventTrigger, Action::SetFiring(_, it)) => self.enable_event_trigger(oid, *it),
             (Kind::Domain, _) => self.alter_domain(oid, action),
             (Kind::Type, _) if !self.user_type(oid).form.is_enum() => {
                 self.alter_composite(oid, action)
@@ -155,6 +156,7 @@ impl Editor<'_> {
             }
             Action::AddConstraint(constraint) => return self.add_constraint(oid, constraint),
             Action::RenameConstraint(from, to) => return self.rename_constraint(oid, from, to),
+            Action::SetRuleFiring(name, it) => return self.set_rule_firing(&table, name, *it),
             Action::ValidateConstraint(name) => return self.validate_constraint(oid, name),
             Action::DeferConstraint(name, deferral) => {
                 return self.defer_constraint(oid, name, *deferral);
@@ -220,6 +222,7 @@ impl Editor<'_> {
             Object::Database(it) => Rc::make_mut(it).name.clone_from(&name),
             Object::Schema(it) => Rc::make_mut(it).name.clone_from(&name),
             Object::Publication(it) => Rc::make_mut(it).name.clone_from(&name),
+            Object::EventTrigger(it) => Rc::make_mut(it).name.clone_from(&name),
             Object::Extension(it) => Rc::make_mut(it).schema = schema,
             Object::Role(_) | Object::Setting(_) | Object::DefaultAcl(_) => {
                 unreachable!("it has no owner")
@@ -274,6 +277,7 @@ impl Editor<'_> {
                 }
                 Object::Database(_) => self.check_database_name(name),
                 Object::Publication(_) => self.check_publication_name(name),
+                Object::EventTrigger(_) => self.check_event_trigger_name(name),
                 _ => self.check_schema_name(name),
             };
         };

@@ -446,9 +446,9 @@ pub fn names_of(catalog: &Catalog, object: &Object) -> Vec<Claim> {
             Some(catalog.database()),
             format!("extension {}", it.name),
         )],
-        Object::Publication(it) => vec![Claim::Name(
+        Object::Publication(_) | Object::EventTrigger(_) => vec![Claim::Name(
             Some(catalog.database()),
-            format!("publication {}", it.name),
+            format!("{} {}", object.kind_word(), object.name()),
         )],
         Object::UserType(it) => within(Some(it.schema)),
         _ => (Relation::all_in(object).into_iter())
@@ -554,6 +554,7 @@ fn essence(table: &Table) -> Table {
         (column.comment, column.acl) = (None, catalog::Acl::default());
     }
     table.triggers.iter_mut().for_each(|it| it.comment = None);
+    (table.rewrite_rules.iter_mut()).for_each(|it| it.comment = None);
     for constraint in &mut table.constraints {
         (constraint.comment, constraint.is_validated) = (None, true);
     }

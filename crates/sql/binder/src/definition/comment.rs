@@ -85,6 +85,7 @@ impl Editor<'_> {
                 Object::Role(it) => &mut Rc::make_mut(it).comment,
                 Object::Extension(it) => &mut Rc::make_mut(it).comment,
                 Object::Publication(it) => &mut Rc::make_mut(it).comment,
+                Object::EventTrigger(it) => &mut Rc::make_mut(it).comment,
                 Object::Schema(it) => &mut Rc::make_mut(it).comment,
                 Object::Table(it) => &mut Rc::make_mut(it).comment,
                 Object::Routine(it) => &mut Rc::make_mut(it).comment,

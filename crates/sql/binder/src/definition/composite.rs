@@ -195,7 +195,7 @@ pub(super) fn row_types_in(object: &Object) -> Vec<FullType> {
         Object::Table(table) => {
             table.columns.iter().for_each(|it| note(it.ty));
             (object.query().iter().flat_map(|it| &it.types)).for_each(|it| note(it.ty));
-            let conditions = table.triggers.iter().flat_map(|it| &it.condition);
+            let conditions = table.conditions();
             table
                 .expressions()
                 .chain(conditions)

@@ -24,6 +24,7 @@ pub enum Piece {
     Constraint(Oid),
     Index(Oid),
     Trigger(Oid),
+    RewriteRule(Oid),
     /// A table's or a schema's, in a publication.
     Membership(Oid),
 }
@@ -83,7 +84,9 @@ pub fn dependencies(catalog: &Catalog, object: &Object) -> Vec<Dependency> {
     let mut list = List { catalog, all };
     let within = match object {
         Object::Setting(setting) => setting.database,
-        Object::Schema(_) | Object::Publication(_) => Some(catalog.database()),
+        Object::Schema(_) | Object::EventTrigger(_) | Object::Publication(_) => {
+            Some(catalog.database())
+        }
         Object::DefaultAcl(it) => it.schema.or(Some(catalog.database())),
         _ => object.schema(),
     };
@@ -98,10 +101,10 @@ pub fn dependencies(catalog: &Catalog, object: &Object) -> Vec<Dependency> {
             list.add_inheritance(table);
             list.add_rules(table);
             object.query().into_iter().for_each(|it| list.add_view(it));
-            list.add_triggers(table);
         }
         Object::View(view) => list.add_view(view),
         Object::UserType(it) => list.add_type(it),
+        Object::EventTrigger(it) => list.add(whole, [Part::whole(it.function)], Tie::Blocks),
         Object::Publication(it) => list.add_publication(it),
         Object::Routine(routine) => list.add_routine(routine),
         Object::Sequence(sequence) => {
@@ -111,6 +114,10 @@ pub fn dependencies(catalog: &Catalog, object: &Object) -> Vec<Dependency> {
             list.add(whole, column, Tie::Follows);
         }
         _ => {}
+    }
+    if let Some(table) = object.table_or_facade() {
+        list.add_triggers(table);
+        list.add_rewrite_rules(table);
     }
     list.all
 }
@@ -270,6 +277,22 @@ impl List<'_> {
             );
             let objects = super::trigger::objects_used(self.catalog, table, trigger);
             self.add(part, objects.into_iter().map(Part::whole), Tie::Blocks);
+        }
+    }
+
+    fn add_rewrite_rules(&mut self, table: &Table) {
+        for rule in &table.rewrite_rules {
+            let part = Piece::RewriteRule(rule.oid).of(table.oid);
+            self.add(part, [Part::whole(table.oid)], Tie::Follows);
+            let columns = rule.columns_used().into_iter();
+            self.add(
+                part,
+                columns.map(|it| Piece::Column(it).of(table.oid)),
+                Tie::Blocks,
+            );
+            let mentioned = (rule.condition.iter()).flat_map(|it| self.catalog.mentions(it));
+            let others = Vec::from_iter(mentioned.filter(|it| *it != table.oid).map(Part::whole));
+            self.add(part, others, Tie::Blocks);
         }
     }
 

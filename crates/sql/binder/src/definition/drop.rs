@@ -115,8 +115,8 @@ impl Editor<'_> {
     pub(super) fn remove_part(&mut self, Part { object, piece }: Part) -> Bound<()> {
         if piece == Piece::Whole {
             self.remove(object);
-        } else if self.catalog().table(object).is_some() {
-            self.change_table(object, |_, table| remove_piece(table, piece));
+        } else if self.catalog().table_or_facade(object).is_some() {
+            self.change_table_or_facade(object, |table| remove_piece(table, piece));
         } else if let Piece::Membership(oid) = piece {
             self.leave_publication(object, oid);
         } else if self.catalog().user_type(object).is_some() {
@@ -188,6 +188,12 @@ impl Editor<'_> {
                 catalog.trigger(oid)?.1.name,
                 relation(object)?
             )),
+            (Piece::RewriteRule(oid), _) => Some(format!(
+                "rule {} on {}",
+                catalog.rewrite_rule(oid)?.1.name,
+                relation(object)?
+            )),
+            (Piece::Whole, Object::EventTrigger(it)) => Some(format!("event trigger {}", it.name)),
             (Piece::Whole, Object::Publication(it)) => Some(format!("publication {}", it.name)),
             (Piece::Membership(oid), it) => {
                 let (_, entry) = catalog.published_tables().find(|it| it.1.oid == oid)?;
@@ -238,6 +244,7 @@ fn remove_piece(table: &mut Table, piece: Piece) {
         Piece::Membership(_) => unreachable!("only a publication has those"),
         Piece::Column(at) => forget(&mut table.columns[at]),
         Piece::Default(at) => table.columns[at].source = Source::Null,
+        Piece::RewriteRule(oid) => table.rewrite_rules.retain(|it| it.oid != oid),
         Piece::Trigger(oid) => table.triggers.retain(|it| it.oid != oid),
         Piece::Constraint(oid) => table.constraints.retain(|it| it.oid != oid),
         Piece::Index(oid) => {

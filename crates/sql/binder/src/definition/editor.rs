@@ -99,8 +99,13 @@ impl<'a> Editor<'a> {
 
     pub fn put(&mut self, object: impl Into<Object>) {
         let mut object = object.into();
-        if let Object::Table(table) = &mut object {
-            self.settle_domains(table);
+        match &mut object {
+            Object::Table(table) => self.settle_domains(table),
+            Object::View(view) if view.facade.is_some() => {
+                let facade = view.to_facade();
+                Rc::make_mut(view).set_facade(facade);
+            }
+            _ => {}
         }
         base::effort::progress(effort_to_copy(&object));
         self.touched.insert(object.oid());
@@ -130,6 +135,23 @@ impl<'a> Editor<'a> {
         let result = change(self, &mut table);
         self.put(table);
         result
+    }
+
+    pub fn change_table_or_facade(&mut self, oid: Oid, change: impl FnOnce(&mut Table)) {
+        let Some(view) = self.catalog().view(oid) else {
+            return self.change_table(oid, |_, it| change(it));
+        };
+        let (mut view, mut facade) = (catalog::View::clone(view), view.to_facade());
+        change(&mut facade);
+        view.set_facade(facade);
+        self.put(view);
+    }
+
+    pub fn table_or_facade_named(&self, name: &QualifiedName) -> Bound<Rc<Table>> {
+        match self.relation(name)? {
+            Relation::View(view) => Ok(view.to_facade().into()),
+            _ => self.table_named(name),
+        }
     }
 
     /// Turns an error into a notice, if the statement said `IF EXISTS` or `IF NOT EXISTS`.
@@ -260,6 +282,10 @@ impl<'a> Editor<'a> {
                 None if name.name == "plpgsql" => Err(SqlError::unsupported(
                     "changing or dropping the extension \"plpgsql\"",
                 )),
+                None => missing(SqlState::UNDEFINED_OBJECT),
+            },
+            Kind::EventTrigger => match self.catalog().event_trigger_named(&name.name) {
+                Some(trigger) => Ok(trigger.oid),
                 None => missing(SqlState::UNDEFINED_OBJECT),
             },
             Kind::Publication => match self.catalog().publication_named(&name.name) {

@@ -212,7 +212,11 @@ fn for_each_expression(table: &mut Table, mut visit: impl FnMut(&mut Expr)) {
     }
     for_each_condition(&mut table.constraints, &mut visit);
     let conditions = table.triggers.iter_mut().flat_map(|it| &mut it.condition);
-    conditions.for_each(&mut visit);
+    let of_rules = table
+        .rewrite_rules
+        .iter_mut()
+        .flat_map(|it| &mut it.condition);
+    conditions.chain(of_rules).for_each(&mut visit);
     for index in &mut table.indexes {
         let keys = index.keys.iter_mut().map(|key| &mut key.value);
         keys.chain(&mut index.predicate).for_each(&mut visit);

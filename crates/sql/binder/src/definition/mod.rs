@@ -19,6 +19,7 @@ mod domain;
 mod drop;
 mod editor;
 mod enumeration;
+mod event_trigger;
 mod expression;
 mod extension;
 mod foreign_key;
@@ -37,6 +38,7 @@ pub mod renewal;
 mod retype;
 mod role;
 mod routine;
+mod rule;
 mod sequence;
 mod storage;
 mod table;
@@ -191,6 +193,8 @@ impl Editor<'_> {
             Command::Comment(it) => self.comment(it),
             Command::Routine(it) => self.run_on_routine(it),
             Command::Trigger(it) => self.run_on_trigger(it),
+            Command::Rule(it) => self.run_on_rule(it),
+            Command::CreateEventTrigger(it) => self.create_event_trigger(it),
             Command::Publish(it) => self.publish(it),
             Command::Truncate(it) => self.truncate(it),
             Command::Reindex(kind, name) => self.reindex(*kind, name),

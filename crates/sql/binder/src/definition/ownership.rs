@@ -42,6 +42,7 @@ impl Editor<'_> {
     fn check_handover(&self, object: &Object, owner: Oid) -> Bound<()> {
         self.require_membership(owner)?;
         match (object, object.schema()) {
+            (Object::EventTrigger(_), _) => self.check_event_trigger_owner(owner),
             _ if self.rights().is_superuser() => Ok(()),
             (Object::Database(_), _) => self.require_createdb("change owner of"),
             (Object::Publication(it), _) => self.check_publication_owner(it, owner),

@@ -78,6 +78,7 @@ impl Editor<'_> {
         let mut bodies = self.catalog().routines().filter_map(|it| it.bindings());
         let user = if sources.any(|it| it.relation == table.oid && it.read.contains(&at))
             || rows.any(|it| it.read.contains(&table.columns[at].name))
+            || (table.rewrite_rules.iter()).any(|it| it.columns_used().contains(&at))
         {
             "a view or rule"
         } else if bodies.any(|it| it.columns_used().any(|it| it == (table.oid, at))) {

@@ -2,8 +2,9 @@
 
 use std::rc::Rc;
 
+use base::ClusterVersion;
 use catalog::{
-    Catalog, Firing, Oid, Privileges, Relation, RoutineType, Source, Table, Trigger, TriggerEvent,
+    Catalog, Firing, Oid, Privileges, RoutineType, Source, Table, Trigger, TriggerEvent,
     TriggerLevel, TriggerTiming,
 };
 use parser::ast::Expression;
@@ -21,8 +22,8 @@ use crate::relation::target_column;
 use crate::scope::{Clause, Scope};
 use crate::{Bound, Environment, VariableName};
 
-const OLD: usize = 0;
-const NEW: usize = 1;
+pub const OLD: usize = 0;
+pub const NEW: usize = 1;
 
 impl Editor<'_> {
     pub fn run_on_trigger(
@@ -33,10 +34,7 @@ impl Editor<'_> {
             action,
         }: &TriggerCommand,
     ) -> Bound<()> {
-        if let (Ok(Relation::View(_)), TriggerAction::Create(_)) = (self.relation(table), action) {
-            return Err(SqlError::unsupported("a trigger on a view"));
-        }
-        let table = self.table_named(table);
+        let table = self.table_or_facade_named(table);
         if let TriggerAction::Create(create) = action {
             return self.create_trigger(&*table?, name, create);
         }
@@ -121,7 +119,7 @@ impl Editor<'_> {
     }
 
     fn change_triggers(&mut self, table: Oid, change: impl FnOnce(&mut Vec<Trigger>)) {
-        self.change_table(table, |_, table| {
+        self.change_table_or_facade(table, |table| {
             change(&mut table.triggers);
             table.triggers.sort_by(|a, b| a.name.cmp(&b.name));
         });
@@ -159,6 +157,7 @@ impl Editor<'_> {
 
     fn create_trigger(&mut self, table: &Table, name: &str, create: &CreateTrigger) -> Bound<()> {
         self.require(Privileges::TRIGGER, table.oid)?;
+        check_timing(&self.names, table, create)?;
         let function = self.find_routine(&RoutineName {
             kind: Some(catalog::RoutineKind::Function),
             name: create.function.clone(),
@@ -201,7 +200,7 @@ impl Editor<'_> {
             condition: create
                 .condition
                 .as_ref()
-                .map(|it| self.trigger_condition(it, table))
+                .map(|it| self.condition_on_rows(it, table, ("WHEN", "trigger WHEN conditions")))
                 .transpose()?,
             transition_tables: create.transition_tables.clone(),
             deferral: create.deferral,
@@ -224,13 +223,16 @@ impl Editor<'_> {
             self.change_with_copies(table, oid, |all, place| drop(all.remove(place)));
         }
         // It may replace a copy that has outlived its original.
-        self.change_table(table.oid, |_, it| {
+        self.change_table_or_facade(table.oid, |it| {
             (it.partition.iter_mut()).for_each(|it| it.inherited.retain(|it| it.0 != oid));
         });
         self.change_triggers(table.oid, |all| {
             all.retain(|it| it.name != name);
             all.push(trigger);
         });
+        if table.is_facade() {
+            return Ok(());
+        }
         self.make_way_in_partitions(table.oid, name, create)?;
         self.hand_down(table.oid, oid)
     }
@@ -265,7 +267,12 @@ impl Editor<'_> {
     }
 
     /// As [`Trigger::condition`] has it.
-    fn trigger_condition(&self, condition: &Expression, table: &Table) -> Bound<Expr> {
+    pub fn condition_on_rows(
+        &self,
+        condition: &Expression,
+        table: &Table,
+        (keyword, place): (&'static str, &'static str),
+    ) -> Bound<Expr> {
         let names = [("old", OLD), ("new", NEW)].map(|(name, slot)| VariableName {
             label: None,
             name: name.to_owned(),
@@ -279,8 +286,8 @@ impl Editor<'_> {
         });
         let mut scope = Scope::new(&self.names, &mut inputs);
         let bound = scope
-            .enter(Clause::Stored("trigger WHEN conditions"))
-            .condition("WHEN", condition)?;
+            .enter(Clause::Stored(place))
+            .condition(keyword, condition)?;
         let positions = Vec::from_iter(table.visible_columns().map(|it| it.0));
         Ok(by_position(&bound, &inputs.variables, &positions))
     }
@@ -323,6 +330,39 @@ fn check_condition(trigger: &Trigger, table: &Table) -> Bound<()> {
         invalid("BEFORE trigger's WHEN condition cannot reference NEW generated columns")
     } else {
         Ok(())
+    }
+}
+
+/// Only a view has INSTEAD OF triggers, and they are its only ones for rows.
+fn check_timing(names: &catalog::Namespace, table: &Table, create: &CreateTrigger) -> Bound<()> {
+    let (is_instead, is_for_rows) = (
+        create.timing == TriggerTiming::InsteadOf,
+        create.level == TriggerLevel::Row,
+    );
+    let wrong = |kind, what| {
+        refuse(
+            SqlState::WRONG_OBJECT_TYPE,
+            format!("\"{}\" is a {kind}, and cannot have {what}", table.name),
+        )
+    };
+    match table.is_facade() {
+        false if is_instead => wrong("table", "INSTEAD OF triggers"),
+        true if is_for_rows && !is_instead => wrong("view", "row-level BEFORE or AFTER triggers"),
+        true if create.events.contains(&TriggerEvent::Truncate) => {
+            wrong("view", "TRUNCATE triggers")
+        }
+        true if create.transition_tables != [None, None] => {
+            wrong("view", "triggers with transition tables")
+        }
+        true if is_instead
+            && (!is_for_rows || create.condition.is_some() || !create.columns.is_empty()) =>
+        {
+            let message =
+                "INSTEAD OF triggers must be FOR EACH ROW, with no WHEN condition or column list";
+            refuse(SqlState::FEATURE_NOT_SUPPORTED, message)
+        }
+        true => names.require_version(ClusterVersion::V8, "a trigger on a view"),
+        false => Ok(()),
     }
 }
 

@@ -72,6 +72,7 @@ impl Editor<'_> {
                 .filter_map(|it| self.catalog().routine(*it))
                 .any(|it| it.takes_a_domain()),
             mentions: query.mentions,
+            facade: None,
             comment: None,
         })
     }
@@ -206,5 +207,6 @@ fn succeed(old: &View, new: &mut View) -> Bound<()> {
     }
     (new.oid, new.owner, new.comment) = (old.oid, old.owner, old.comment.clone());
     new.acl.clone_from(&old.acl);
+    new.facade.clone_from(&old.facade);
     Ok(())
 }

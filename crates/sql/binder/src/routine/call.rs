@@ -455,7 +455,7 @@ fn check_kind(routine: &Routine, name: &QualifiedName, is_plain: bool) -> Bound<
         RoutineKind::Function if !is_plain => {
             wrong_kind(format!("{name} is not an aggregate or a window function"))
         }
-        RoutineKind::Function if routine.returns == RoutineType::Trigger => SqlError::new(
+        RoutineKind::Function if routine.returns.is_trigger() => SqlError::new(
             SqlState::FEATURE_NOT_SUPPORTED,
             "trigger functions can only be called as triggers",
         ),

@@ -5,8 +5,8 @@ use parser::ast::{self, Expression, FromItem};
 use types::{Assignment, Expr, Operation, SqlError, SqlState, Type};
 
 use super::insert::generated_always;
-use super::subject::Subject;
-use super::{Choice, Described, WriteKind};
+use super::subject::{Subject, Verb};
+use super::{Choice, Described, WriteKind, rules};
 use crate::Bound;
 use crate::algebra::Relation;
 use crate::coerce::fit;
@@ -24,23 +24,30 @@ enum NewValue<'e> {
 impl Scope<'_> {
     pub fn update(&mut self, update: &ast::Update) -> Bound<Described> {
         self.with(&update.with, |scope| {
-            let subject = scope.subject(&update.table.name, "update")?;
+            let subject = scope.subject(&update.table.name, Verb::Update)?;
             scope.check_only(&update.table.name, update.table.is_only)?;
             let own_rows = scope.add_subject(&subject, update.table.alias.as_deref());
             let choice = scope.choose(&subject, own_rows, &update.from, &update.filter)?;
             let kind = WriteKind::Update(choice, scope.assignments(&update.assignments, &subject)?);
-            scope.returning(subject.table, kind, &update.returning)
+            rules::obey(
+                scope.returning(subject.table, kind, &update.returning)?,
+                &update.with,
+            )
         })
     }
 
     pub fn delete(&mut self, delete: &ast::Delete) -> Bound<Described> {
         self.with(&delete.with, |scope| {
-            let subject = scope.subject(&delete.table.name, "delete from")?;
+            let subject = scope.subject(&delete.table.name, Verb::Delete)?;
             scope.check_only(&delete.table.name, delete.table.is_only)?;
             let own_rows = scope.add_subject(&subject, delete.table.alias.as_deref());
             let choice = scope.choose(&subject, own_rows, &delete.using, &delete.filter)?;
             scope.need_on(&subject, Privileges::DELETE, &[]);
-            scope.returning(subject.table, WriteKind::Delete(choice), &delete.returning)
+            let kind = WriteKind::Delete(choice);
+            rules::obey(
+                scope.returning(subject.table, kind, &delete.returning)?,
+                &delete.with,
+            )
         })
     }
 

@@ -7,7 +7,8 @@ use catalog::{Column, Identity, Privileges, Source, Table};
 use parser::ast::{self, Expression, InsertSource, Overriding};
 use types::{Expr, Operation, Service, SqlError, SqlState};
 
-use super::{Described, OnConflict, WriteKind};
+use super::subject::Verb;
+use super::{Described, OnConflict, WriteKind, rules};
 use crate::algebra::Relation;
 use crate::query::expand_sets;
 use crate::relation::generated_in_copy;
@@ -40,7 +41,7 @@ type Given = (Relation, Vec<(usize, Expr)>);
 impl Scope<'_> {
     pub fn insert(&mut self, insert: &ast::Insert) -> Bound<Described> {
         self.with(&insert.with, |scope| {
-            let subject = scope.subject(&insert.table.name, "insert into")?;
+            let subject = scope.subject(&insert.table.name, Verb::Insert)?;
             let (table, targets) = (subject.table.clone(), subject.columns(&insert.columns)?);
             let (width, (given, filled)) = match &insert.source {
                 InsertSource::Values(rows) => {
@@ -74,12 +75,14 @@ impl Scope<'_> {
                 given,
                 draws_keys,
                 completion,
-                on_conflict: (on_conflict.map(|it| scope.on_conflict(it, &subject))).transpose()?,
+                on_conflict: (on_conflict.map(|it| scope.on_conflict(it, &subject)))
+                    .transpose()?
+                    .filter(|_| !table.is_facade()),
             };
-            scope.returning(
-                table,
-                WriteKind::Insert(insertion.into()),
-                &insert.returning,
+            let kind = WriteKind::Insert(insertion.into());
+            rules::obey(
+                scope.returning(table, kind, &insert.returning)?,
+                &insert.with,
             )
         })
     }
@@ -204,7 +207,7 @@ impl Scope<'_> {
     }
 
     pub fn load(&mut self, copy: &ast::CopyIn) -> Bound<Load> {
-        let subject = self.subject(&copy.table, "copy to")?;
+        let subject = self.subject(&copy.table, Verb::Copy)?;
         if subject.is_view() {
             let message = format!("cannot copy to view \"{}\"", copy.table.name);
             return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));

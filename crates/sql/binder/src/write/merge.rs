@@ -6,7 +6,7 @@ use types::{Expr, Operation, SqlError, Value};
 
 use super::change::check_not_lateral;
 use super::insert::{check_width, complete, takes_value};
-use super::subject::Subject;
+use super::subject::{Subject, Verb};
 use super::{Described, WriteKind};
 use crate::Bound;
 use crate::algebra::Relation;
@@ -39,7 +39,7 @@ impl Scope<'_> {
             if matches!(found, Named::Table(it) if it.materialized.is_some()) {
                 return Err(SqlError::unsupported("MERGE into a materialized view"));
             }
-            let subject = scope.subject(&merge.table.name, "merge into")?;
+            let subject = scope.subject(&merge.table.name, Verb::Merge)?;
             if subject.is_view() {
                 return Err(SqlError::unsupported("MERGE into a view"));
             }
@@ -61,7 +61,10 @@ impl Scope<'_> {
                 choice,
                 deeds,
             };
-            scope.returning(subject.table, WriteKind::Merge(rows, merging), &[])
+            super::rules::obey(
+                scope.returning(subject.table, WriteKind::Merge(rows, merging), &[])?,
+                &merge.with,
+            )
         })
     }
 

@@ -5,6 +5,7 @@ mod conflict;
 mod constraints;
 mod insert;
 mod merge;
+mod rules;
 mod subject;
 
 pub(crate) use conflict::no_arbiter;

@@ -1,8 +1,9 @@
-//! What a write names: a table, or a view that only picks among the rows and columns of one.
+//! What a write names: a table, a view that only picks among the rows and columns of one, or a view whose
+//! triggers or rules take the write over.
 
 use std::rc::Rc;
 
-use catalog::{Extent, Privileges, Table, View};
+use catalog::{Extent, Privileges, Table, TriggerEvent, View};
 use parser::ast::QualifiedName;
 use types::{Expr, Operation, SqlError, SqlState};
 
@@ -17,6 +18,8 @@ pub struct Subject {
     view: Option<Through>,
     /// Present if the statement is part of a standard body.
     known: Option<Known>,
+    /// If `table` is a view's facade, and its rows are to be chosen from: those.
+    rows: Option<Relation>,
 }
 
 /// The subject as a body knows it, which is as it was when the body was made.
@@ -24,6 +27,42 @@ struct Known {
     name: QualifiedName,
     /// Each one's value is its position in the table or the view.
     columns: Vec<ItemColumn>,
+}
+
+/// What a statement does to its subject.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Verb {
+    Insert,
+    Update,
+    Delete,
+    Merge,
+    Copy,
+}
+
+impl Verb {
+    fn words(self) -> &'static str {
+        match self {
+            Self::Insert => "insert into",
+            Self::Update => "update",
+            Self::Delete => "delete from",
+            Self::Merge => "merge into",
+            Self::Copy => "copy to",
+        }
+    }
+
+    /// That of `view`, if a trigger or a rule of its own stands in for this.
+    fn facade(self, view: &View) -> Option<&Rc<Table>> {
+        let event = match self {
+            Self::Insert | Self::Copy => TriggerEvent::Insert,
+            Self::Update => TriggerEvent::Update,
+            Self::Delete => TriggerEvent::Delete,
+            Self::Merge => return None,
+        };
+        view.facade.as_ref().filter(|it| {
+            it.has_trigger_instead_of(event)
+                || self != Self::Copy && it.rules_on(event).next().is_some()
+        })
+    }
 }
 
 /// A view, in terms of its table's stored row.
@@ -35,8 +74,7 @@ struct Through {
 }
 
 impl Scope<'_> {
-    /// `verb` is what the statement does to it, such as "insert into".
-    pub(super) fn subject(&mut self, name: &QualifiedName, verb: &str) -> Bound<Subject> {
+    pub(super) fn subject(&mut self, name: &QualifiedName, verb: Verb) -> Bound<Subject> {
         let refusal = |message| Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
         let found = self.relation_named(name)?;
         self.need_to_find(&found);
@@ -45,15 +83,17 @@ impl Scope<'_> {
                 "cannot change materialized view \"{}\"",
                 table.name
             )),
-            Named::Table(table) => {
-                for trigger in &table.triggers {
-                    self.resolver.routine(trigger.function);
-                }
-                Ok(Subject {
-                    table,
-                    view: None,
-                    known: None,
-                })
+            Named::Table(table) => Ok(self.directly(table, None)),
+            Named::View(ref view) if let Some(facade) = verb.facade(view) => {
+                let rows = matches!(verb, Verb::Update | Verb::Delete)
+                    .then(|| self.expand_view(view, &view.name))
+                    .transpose()?;
+                // Whatever the view joins is no part of the statement's own FROM.
+                let rows = rows.map(|it| Relation::Project {
+                    outputs: (0..it.columns.len()).map(Expr::Column).collect(),
+                    input: it.relation.into(),
+                });
+                Ok(self.directly(facade.clone(), rows))
             }
             Named::View(view) => self.through(&view, verb),
             Named::Sequence(_) => refusal(format!("cannot change sequence \"{}\"", name.name)),
@@ -92,7 +132,26 @@ impl Scope<'_> {
         }
     }
 
-    fn through(&mut self, view: &Rc<View>, verb: &str) -> Bound<Subject> {
+    fn directly(&self, table: Rc<Table>, rows: Option<Relation>) -> Subject {
+        for trigger in &table.triggers {
+            self.resolver.routine(trigger.function);
+        }
+        Subject {
+            table,
+            view: None,
+            known: None,
+            rows,
+        }
+    }
+
+    fn through(&mut self, view: &Rc<View>, verb: Verb) -> Bound<Subject> {
+        if std::iter::successors(Some(view), |it| self.resolver.view(it.base?))
+            .any(|it| verb.facade(it).is_some())
+        {
+            return Err(SqlError::unsupported(
+                "writing through one view to another that has an INSTEAD OF trigger or a rule",
+            ));
+        }
         let (query, name) = (self.expand_view(view, &view.name)?, view.name.clone());
         let mut conditions = Vec::new();
         let flat = match self.resolver.is_writable(view.oid) {
@@ -100,7 +159,7 @@ impl Scope<'_> {
             false => None,
         };
         let Some((table, values)) = flat else {
-            let message = format!("cannot {verb} view \"{name}\"");
+            let message = format!("cannot {} view \"{name}\"", verb.words());
             return Err(
                 SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).with_detail(
                     "Only a view that picks rows and columns of one table can be changed.",
@@ -122,6 +181,7 @@ impl Scope<'_> {
             table,
             view,
             known: None,
+            rows: None,
         })
     }
 
@@ -158,6 +218,13 @@ impl Scope<'_> {
             }
         }
         let any = positions.is_empty().then_some(Extent::AnyColumn);
+        if subject.table.is_facade() {
+            return positions
+                .iter()
+                .map(extent)
+                .chain(any)
+                .for_each(|it| self.need(privilege, subject.table.oid, it));
+        }
         let named = subject.view.as_ref().map_or(subject.table.oid, |it| it.oid);
         self.need_to_write(
             privilege,
@@ -201,7 +268,16 @@ impl Scope<'_> {
 
     fn add_as_it_is(&mut self, subject: &Subject, alias: Option<&str>) -> Relation {
         let Some(view) = &subject.view else {
-            return self.add_table(&subject.table, alias);
+            let stored = self.add_table(&subject.table, alias);
+            if let Some(item) = self
+                .level_mut()
+                .items
+                .last_mut()
+                .filter(|_| subject.table.is_facade())
+            {
+                (item.stored, item.oid) = (None, None);
+            }
+            return subject.rows.clone().unwrap_or(stored);
         };
         let (first, rows) = (self.level().width, Relation::Scan(subject.table.clone()));
         let mut columns = view.columns.clone();

@@ -37,6 +37,7 @@ pub struct Heading<'a> {
 pub enum Returns {
     Value,
     Trigger,
+    EventTrigger,
     Outputs,
     Void,
     FromProcedure,
@@ -369,6 +370,7 @@ impl<'a> Heading<'a> {
             _ if routine.kind == RoutineKind::Procedure => Returns::FromProcedure,
             _ if routine.outputs().next().is_some() => Returns::Outputs,
             RoutineType::Trigger => Returns::Trigger,
+            RoutineType::EventTrigger => Returns::EventTrigger,
             RoutineType::VOID => Returns::Void,
             _ => Returns::Value,
         };

@@ -33,6 +33,7 @@ impl Mirror {
                 .unwrap_or_default()
                 .to_owned(),
             RoutineType::Cursor => "refcursor".to_owned(),
+            RoutineType::EventTrigger => "event_trigger".to_owned(),
             RoutineType::Trigger => "trigger".to_owned(),
         }
     }
@@ -42,6 +43,7 @@ impl Mirror {
             RoutineType::Plain(ty, modifier) => self.catalog().type_oid(ty, modifier),
             RoutineType::Polymorphic(oid) => Oid(oid),
             RoutineType::Cursor => Oid(1790),
+            RoutineType::EventTrigger => Oid(3838),
             RoutineType::Trigger => Oid(2279),
         }
     }
@@ -198,6 +200,16 @@ impl Mirror {
         trigger: &Trigger,
         layout: Layout,
     ) -> Option<String> {
+        Some(self.condition_on_rows(table, trigger.condition.as_ref()?, layout))
+    }
+
+    /// One that reads the old row and the new.
+    pub(crate) fn condition_on_rows(
+        &self,
+        table: &Table,
+        condition: &types::Expr,
+        layout: Layout,
+    ) -> String {
         let mut both = table.clone();
         both.columns = table
             .columns
@@ -206,7 +218,7 @@ impl Mirror {
             .collect();
         let mut printer = self.printer(&both, layout);
         printer.is_of_trigger = true;
-        Some(printer.whole(trigger.condition.as_ref()?, Type::Boolean))
+        printer.whole(condition, Type::Boolean)
     }
 
     pub(crate) fn trigger_action(&self, trigger: &Trigger) -> String {

@@ -109,6 +109,7 @@ impl Mirror {
             Inquiry::IsFunctionVisible => (self.catalog().routine(oid))
                 .is_none_or(|it| self.is_routine_visible(it))
                 .into(),
+            Inquiry::RuleDefinition => self.rule_definition(oid, layout).into(),
             Inquiry::TriggerDefinition => {
                 let (table, trigger) = self.catalog().trigger(oid)?;
                 self.trigger_definition(table, trigger, layout).into()
@@ -216,7 +217,11 @@ impl Mirror {
     fn comment(&self, oid: Oid, catalog: Option<&str>) -> Option<&str> {
         use pg_catalog::{PG_AUTHID, PG_CLASS, PG_CONSTRAINT, PG_DATABASE, PG_NAMESPACE, PG_TYPE};
         let all = self.catalog();
+        let on_event = all.event_trigger(oid).and_then(|it| it.comment.as_deref());
+        let on_rule = all.rewrite_rule(oid).and_then(|it| it.1.comment.as_deref());
         let comments = [
+            (pg_catalog::event_triggers::PG_EVENT_TRIGGER, on_event),
+            (pg_catalog::PG_REWRITE, on_rule),
             (
                 pg_catalog::replication::PG_PUBLICATION,
                 all.publication(oid).and_then(|it| it.comment.as_deref()),

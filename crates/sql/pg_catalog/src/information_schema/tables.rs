@@ -1,6 +1,6 @@
 //! Schemas, tables, views, sequences and columns.
 
-use catalog::{Extent, Identity, Privileges, Securable, Sequence, Source};
+use catalog::{Extent, Identity, Privileges, Securable, Sequence, Source, TriggerEvent};
 use types::Type;
 
 use crate::Mirror;
@@ -139,9 +139,9 @@ pub const RELATIONS: &[Definition] = &[
         check_option varchar = "NONE",
         is_updatable varchar = takes_values(mirror, class),
         is_insertable_into varchar = takes_values(mirror, class),
-        is_trigger_updatable varchar = false,
-        is_trigger_deletable varchar = false,
-        is_trigger_insertable_into varchar = false,
+        is_trigger_updatable varchar = has_trigger_instead_of(TriggerEvent::Update, mirror, class),
+        is_trigger_deletable varchar = has_trigger_instead_of(TriggerEvent::Delete, mirror, class),
+        is_trigger_insertable_into varchar = has_trigger_instead_of(TriggerEvent::Insert, mirror, class),
     },
     relation! {
         view_table_usage 13478, Catalog |mirror|
@@ -239,6 +239,11 @@ fn is_column_shown(mirror: &Mirror, it: &Attribute<'_>) -> bool {
             Extent::Column(it.number),
             Securable::Column.privileges(),
         )
+}
+
+fn has_trigger_instead_of(event: TriggerEvent, mirror: &Mirror, class: Class<'_>) -> bool {
+    let facade = mirror.catalog().table_or_facade(class.oid());
+    facade.is_some_and(|it| it.has_trigger_instead_of(event))
 }
 
 /// Whether INSERT and UPDATE can name it.

@@ -16,10 +16,6 @@ pub const RELATIONS: &[Definition] = &[
         conforencoding int4, contoencoding int4, conproc regproc, condefault bool
     },
     relation! {
-        pg_event_trigger 3466: oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid,
-        evtenabled char, evttags _text
-    },
-    relation! {
         pg_foreign_data_wrapper 2328: oid oid, fdwname name, fdwowner oid, fdwhandler oid,
         fdwvalidator oid, fdwacl _text, fdwoptions _text
     },
@@ -54,9 +50,6 @@ pub const RELATIONS: &[Definition] = &[
     relation! {
         pg_range 3541: rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid,
         rngsubopc oid, rngcanonical regproc, rngsubdiff regproc
-    },
-    relation! {
-        pg_rules 12023: schemaname name, tablename name, rulename name, definition text
     },
     relation! {
         pg_seclabel 3596: objoid oid, classoid oid, objsubid int4, provider text, label text

@@ -45,7 +45,7 @@ pub const RELATIONS: &[Definition] = &[
             // A partition's bound is checked too, and has no name.
             table.row_rules.checks.iter().filter(|it| !it.name.is_empty()).count()
         }),
-        relhasrules bool = matches!(class.kind(), 'v' | 'm'),
+        relhasrules bool = class.has_rules(),
         relhastriggers bool = has_triggers(mirror, class),
         relhassubclass bool = class.is_partitioned(),
         relrowsecurity bool = false,
@@ -115,17 +115,6 @@ pub const RELATIONS: &[Definition] = &[
         seqcache int8 = sequence.cache,
         seqcycle bool = sequence.cycles,
     },
-    relation! {
-        pg_rewrite 2618, Catalog |mirror| for view in mirror.catalog().queries() =>
-        oid oid = rule_oid(view),
-        rulename name = "_RETURN",
-        ev_class oid = view.oid,
-        ev_type char = '1',
-        ev_enabled char = 'O',
-        is_instead bool = true,
-        ev_qual text = "<>",
-        ev_action text = &view.query,
-    },
 ];
 
 /// The expression of a column's DEFAULT or GENERATED clause.
@@ -157,7 +146,7 @@ pub fn rule_oid(view: &catalog::View) -> Oid {
 
 /// PostgreSQL keeps foreign keys by triggers, so tools look for them only where this holds.
 pub fn has_triggers(mirror: &Mirror, class: Class<'_>) -> bool {
-    class.table().is_some_and(|table| {
+    (mirror.catalog().table_or_facade(class.oid())).is_some_and(|table| {
         !table.triggers.is_empty()
             || table.foreign_keys().next().is_some()
             || mirror.catalog().referrers(table.oid).next().is_some()

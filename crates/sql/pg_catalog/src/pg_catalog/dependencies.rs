@@ -8,6 +8,7 @@ use catalog::{Caller, Constraint, Object, Oid, Rule, Sequence, Source, Table, Vi
 use types::Expr;
 
 use super::classes::{defaults, rule_oid};
+use super::event_triggers::PG_EVENT_TRIGGER;
 use super::extensions::PG_EXTENSION;
 use super::indexes::constrained_columns;
 use super::{PG_ATTRDEF, PG_CLASS, PG_CONSTRAINT, PG_DATABASE, PG_NAMESPACE, PG_REWRITE, PG_TYPE};
@@ -84,6 +85,16 @@ fn comments(mirror: &Mirror) -> impl Iterator<Item = (Address, &str)> {
     let constraints = constraints
         .chain(routines)
         .chain(triggers)
+        .chain(
+            mirror
+                .rewrite_rules()
+                .map(move |(_, it)| (whole(PG_REWRITE, it.oid), &it.comment)),
+        )
+        .chain(
+            catalog
+                .event_triggers()
+                .map(move |it| (whole(PG_EVENT_TRIGGER, it.oid), &it.comment)),
+        )
         .chain(publications);
     let attributes = mirror.classes().flat_map(Class::attributes);
     (schemas
@@ -270,6 +281,9 @@ impl<'a> Dependencies<'a> {
 
     fn add_routines_and_triggers(&mut self) {
         let (mirror, catalog) = (self.mirror, self.mirror.catalog());
+        for it in catalog.event_triggers() {
+            self.add_object((PG_EVENT_TRIGGER, it.oid, 0), it.function);
+        }
         for routine in catalog.routines() {
             let address = (super::PG_PROC, routine.oid, 0);
             // A body that was stored with no bindings is printed from those that it has now.
@@ -289,6 +303,13 @@ impl<'a> Dependencies<'a> {
                     |it: &catalog::BoundName| (address, (PG_CONSTRAINT, it.oid, 0), NEEDS_CASCADE);
                 self.found.extend(bindings.constraints.iter().map(on));
             }
+        }
+        for (table, rule) in mirror.rewrite_rules() {
+            let address = (PG_REWRITE, rule.oid, 0);
+            self.add_columns(address, table, &[], GOES_TOO);
+            rule.condition
+                .iter()
+                .for_each(|it| self.add_mentions(address, it));
         }
         for (table, trigger) in mirror.triggers() {
             let address = (super::PG_TRIGGER, trigger.oid, 0);

@@ -4,6 +4,7 @@ mod absent;
 mod classes;
 mod databases;
 mod dependencies;
+pub mod event_triggers;
 pub mod extensions;
 pub mod indexes;
 pub mod partitions;
@@ -11,6 +12,7 @@ pub mod pg_type;
 pub mod replication;
 mod roles;
 pub mod routines;
+mod rules;
 mod user_routines;
 mod views;
 
@@ -25,6 +27,7 @@ pub const RELATIONS: &[&[Definition]] = &[
     classes::RELATIONS,
     databases::RELATIONS,
     dependencies::RELATIONS,
+    event_triggers::RELATIONS,
     extensions::RELATIONS,
     indexes::RELATIONS,
     partitions::RELATIONS,
@@ -34,6 +37,7 @@ pub const RELATIONS: &[&[Definition]] = &[
     user_routines::RELATIONS,
     pg_type::RELATIONS,
     views::RELATIONS,
+    rules::RELATIONS,
     session::RELATIONS,
     statistics::activity::RELATIONS,
     statistics::counts::RELATIONS,

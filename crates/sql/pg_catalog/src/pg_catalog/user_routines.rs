@@ -1,8 +1,8 @@
 //! The routines and the triggers that users have made.
 
 use catalog::{
-    Body, Deferral, Firing, Oid, ParameterMode, Routine, RoutineKind, Stability, Support, Table,
-    Trigger, TriggerLevel, TriggerTiming,
+    Body, Deferral, Oid, ParameterMode, Routine, RoutineKind, Stability, Support, Table, Trigger,
+    TriggerLevel, TriggerTiming,
 };
 use types::signature::Pattern;
 use types::{Label, Type, Value};
@@ -90,13 +90,9 @@ pub const RELATIONS: &[Definition] = &[
         tgfoid oid = it.function,
         tgtype int2 = it.events.iter().map(|it| it.bit()).sum::<i16>()
             + i16::from(it.level == TriggerLevel::Row)
-            + 2 * i16::from(it.timing == TriggerTiming::Before),
-        tgenabled char = match it.firing {
-            Firing::Origin => 'O',
-            Firing::Disabled => 'D',
-            Firing::Replica => 'R',
-            Firing::Always => 'A',
-        },
+            + 2 * i16::from(it.timing == TriggerTiming::Before)
+            + 64 * i16::from(it.timing == TriggerTiming::InsteadOf),
+        tgenabled char = it.firing.letter(),
         tgisinternal bool = false,
         tgconstrrelid oid = NO_OID,
         tgconstrindid oid = NO_OID,
@@ -142,7 +138,8 @@ pub const RELATIONS: &[Definition] = &[
 impl Mirror {
     pub(crate) fn triggers(&self) -> impl Iterator<Item = (&Table, &Trigger)> {
         self.catalog()
-            .tables()
+            .objects()
+            .filter_map(catalog::Object::table_or_facade)
             .flat_map(|table| table.triggers.iter().map(|it| (&**table, it)))
     }
 }

@@ -15,7 +15,7 @@ pub const RELATIONS: &[Definition] = &[
         tableowner name = mirror.role_name(it.owner()),
         tablespace name,
         hasindexes bool = it.table().is_some_and(|it| it.all_indexes().next().is_some()),
-        hasrules bool = false,
+        hasrules bool = it.has_rules(),
         hastriggers bool = has_triggers(mirror, it),
         rowsecurity bool = false,
     },

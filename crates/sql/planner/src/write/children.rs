@@ -30,7 +30,7 @@ pub fn any_child(links: &[Link], router: Option<&Router>) -> Relation {
 
 /// Carries out the action for `departures`, which are of one foreign key, and are either all
 /// deletions or all updates.
-pub fn action(departures: &[Departure]) -> binder::Write {
+pub fn action(departures: &[Departure]) -> crate::Planned<binder::Write> {
     let (first, reference) = (&departures[0], &departures[0].link.reference);
     let old_and_new = departures.iter().map(|departure| {
         let successor = departure.successor.iter().flatten();
@@ -41,11 +41,20 @@ pub fn action(departures: &[Departure]) -> binder::Write {
         (ReferentialAction::Cascade, None) => WriteKind::Delete(choice),
         _ => WriteKind::Update(choice, assignments(first, &columns)),
     };
-    binder::Write {
+    let write = binder::Write {
         table: reference.child.clone(),
         kind,
         returning: None,
+    };
+    let event = crate::Firings::of(&write).events[0];
+    if let Some(rule) = write.table.rules_on(event).next() {
+        let feature = format!(
+            "a foreign key's action on table \"{}\", against its rule \"{}\",",
+            write.table.name, rule.name
+        );
+        return Err(types::SqlError::unsupported(feature));
     }
+    Ok(write)
 }
 
 /// `parent` has the values that the parent had, then those that it has.

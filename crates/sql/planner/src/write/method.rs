@@ -50,7 +50,8 @@ impl Planner {
         let must_see_rows = overlap.is_read
             || self.plan_context.reentry.is_between_rows && returning.is_some()
             || firings.is_some()
-            || table.partitioning.is_some();
+            || table.partitioning.is_some()
+            || table.is_facade();
         // Another write to its table would meet the rows that it has yet to reach, which are others in PostgreSQL.
         let is_stepped = should_step
             && returning.is_some()
@@ -289,8 +290,13 @@ impl Planner {
             is_inherited: false,
         };
         let columns = |all: &Vec<Assignment>| all.iter().map(|it| it.column).collect();
+        // A view's rows are only handed to its triggers, each as often as it comes.
+        let (rows, may_repeat) = match table.is_facade() {
+            true => (lock.input, false),
+            false => (Relation::Lock(lock.into()), may_repeat),
+        };
         Ok(Rewrite {
-            rows: self.rows_to_change(&Relation::Lock(lock.into()).project(outputs.collect()))?,
+            rows: self.rows_to_change(&rows.project(outputs.collect()))?,
             assigned: changing.assignments.as_ref().map(columns),
             may_repeat,
             shifts_at_once,

@@ -159,6 +159,7 @@ impl Write {
     /// Its table, and every other that it may write, lock or look into for a foreign key.
     pub fn reach(&self, catalog: &Catalog) -> Vec<Rc<Table>> {
         let reach_of = |target: &Target| match &self.method {
+            _ if target.table.is_facade() => Vec::new(),
             Method::Mutate(it) if it.mutation.echo != Echo::Before => vec![target.table.clone()],
             Method::Insert(Insert { upsert: None, .. }) => target.with_parents(),
             _ => target.with_relatives(catalog),

@@ -71,7 +71,7 @@ impl Uses {
 
     fn add_write(&mut self, write: &mut binder::Write) {
         let count = self.tables.entry(write.table.root()).or_default();
-        count.writes += 1;
+        count.writes += usize::from(!write.table.is_facade());
         count.choices += usize::from(matches!(
             write.kind,
             WriteKind::Update(..) | WriteKind::Delete(_)

@@ -167,6 +167,7 @@ impl Operation {
             Self::Service(Service::Routine(call)) => call.returns_set,
             Self::Service(Service::Replication(it)) => it.returns_set(),
             Self::Service(Service::TransitionRows | Service::ListeningChannels) => true,
+            Self::Service(Service::DefinedObjects | Service::DroppedObjects) => true,
             _ => false,
         }
     }

@@ -70,6 +70,11 @@ pub enum Service {
     Replication(Replication),
     Notify,
     ListeningChannels,
+    /// The sets of what the command of the running event trigger has done.
+    DefinedObjects,
+    DroppedObjects,
+    /// The text that the client has sent.
+    Query,
 }
 
 /// Its operands are one for each input. If any input is polymorphic, a record of nulls follows that
@@ -149,6 +154,7 @@ impl Service {
             Self::RowKey | Self::Random | Self::RandomUuid | Self::RandomBytes => false,
             Self::TransitionRows | Self::TriggerDepth => false,
             Self::Notify | Self::ListeningChannels => false,
+            Self::DefinedObjects | Self::DroppedObjects | Self::Query => false,
             Self::Statistics(_) | Self::Replication(_) => false,
         }
     }
@@ -177,6 +183,7 @@ impl Service {
             Self::Replication(Replication::PublishedTables) => Volatility::Stable,
             Self::Replication(_) => Volatility::Volatile,
             Self::ListeningChannels => Volatility::Stable,
+            Self::DefinedObjects | Self::DroppedObjects | Self::Query => Volatility::Stable,
             Self::CheckIndex | Self::Notify => Volatility::Volatile,
             Self::Random | Self::RandomUuid | Self::RandomBytes => Volatility::Volatile,
             Self::Routine(call) if call.is_volatile => Volatility::Volatile,
@@ -262,6 +269,7 @@ pub enum Inquiry {
     IdentityIndex,
     IsPublishable,
     TemporarySchema,
+    RuleDefinition,
 }
 
 /// What a question about privileges is asked of.

@@ -86,6 +86,7 @@ fn inquiries(library: &mut Library) {
         ("col_description(oid, int4) -> text", ColumnComment),
         ("pg_table_is_visible(oid) -> bool", IsClassVisible),
         ("pg_type_is_visible(oid) -> bool", IsTypeVisible),
+        ("pg_get_ruledef(oid, bool?) -> text", RuleDefinition),
         ("current_schema() -> name", CurrentSchema),
         ("pg_my_temp_schema() -> oid", TemporarySchema),
         ("current_schemas(bool) -> name[]", CurrentSchemas),
@@ -198,8 +199,7 @@ fn constants(library: &mut Library) {
         ),
         // There is no such object.
         (
-            "pg_get_ruledef \
-          pg_get_statisticsobjdef pg_get_statisticsobjdef_columns(oid, bool?) -> text",
+            "pg_get_statisticsobjdef pg_get_statisticsobjdef_columns(oid, bool?) -> text",
             Value::Null,
         ),
         ("pg_tablespace_location(oid) -> text", "".into()),

@@ -18,6 +18,7 @@ pub(crate) mod declaration;
 mod documents;
 mod domains;
 mod enums;
+mod event_triggers;
 pub(crate) mod extensions;
 mod formatting;
 mod function;
@@ -85,6 +86,7 @@ const LATER_FAMILIES: &[(ClusterVersion, Define)] = &[
     (ClusterVersion::V8, notifications::define),
     (ClusterVersion::V8, json_paths::define),
     (ClusterVersion::V8, text_search::define),
+    (ClusterVersion::V8, event_triggers::define),
 ];
 
 /// The longest text that an expression may build, so that a short query cannot exhaust a shard.

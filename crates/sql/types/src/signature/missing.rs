@@ -5,7 +5,7 @@ use crate::Type;
 
 const FUNCTIONS: &str = "
     aclexplode acosd asind atan2d atand broadcast cidr convert corr cosd cotd covar_pop covar_samp
-    current_query current_time datemultirange daterange has_foreign_data_wrapper_privilege
+    current_time datemultirange daterange has_foreign_data_wrapper_privilege
     has_language_privilege has_parameter_privilege has_server_privilege has_tablespace_privilege
     hostmask inet_client_addr inet_client_port inet_merge inet_same_family inet_server_addr
     inet_server_port int4multirange int4range int8multirange int8range is_normalized isempty

@@ -26,6 +26,10 @@ fn a_backup_is_restored_exactly_whatever_fails() {
     assert!(2 * seeds.clone().filter(is_restored).count() >= seeds.count());
 }
 
+/// The letter of each message that the slot `feed` has for the publication `everything`.
+const KINDS_IN_THE_FEED: &str = "SELECT get_byte(data, 0) FROM pg_logical_slot_peek_binary_changes(\
+    'feed', NULL, NULL, 'proto_version', '1', 'publication_names', 'everything')";
+
 /// Tells a story about a new cluster.
 fn with_cluster<T>(story: impl AsyncFnOnce(&Sim, &Cluster, Operator) -> T) -> T {
     let sim = Sim::new(0);
@@ -85,9 +89,12 @@ fn what_only_sessions_need_is_in_no_backup_and_no_feed() {
         let work = "INSERT INTO kept VALUES (1); NOTIFY news, 'secret'; \
                     CREATE TEMP TABLE secret (id serial, word text); INSERT INTO secret VALUES (1, 'secret')";
         session.execute(work).await.unwrap();
-        let kinds = "SELECT get_byte(data, 0) FROM pg_logical_slot_peek_binary_changes(\
-                     'feed', NULL, NULL, 'proto_version', '1', 'publication_names', 'everything')";
-        let kinds = session.execute(kinds).await.unwrap().integers().concat();
+        let kinds = session
+            .execute(KINDS_IN_THE_FEED)
+            .await
+            .unwrap()
+            .integers()
+            .concat();
         assert_eq!(kinds, b"BRIC".map(i64::from));
         back_up(&operator).await
     });
@@ -95,6 +102,33 @@ fn what_only_sessions_need_is_in_no_backup_and_no_feed() {
     let bytes = Vec::from_iter(repository.files().values().flatten().copied());
     let has = |word: &[u8]| bytes.windows(word.len()).any(|it| it == word);
     assert!(has(b"everything") && !has(b"secret"));
+}
+
+#[test]
+fn rules_and_triggers_of_every_kind_are_restored_and_a_feed_has_only_the_rows_that_they_write() {
+    let repository = with_cluster(async |_, cluster, operator| {
+        let schema = "
+            CREATE TABLE kept (id int PRIMARY KEY); CREATE VIEW front AS TABLE kept;
+            CREATE RULE no_delete AS ON DELETE TO kept DO INSTEAD NOTHING;
+            CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS
+                'BEGIN INSERT INTO kept VALUES (-NEW.id); RETURN NEW; END';
+            CREATE TRIGGER keep INSTEAD OF INSERT ON front FOR EACH ROW EXECUTE FUNCTION keep();
+            CREATE PUBLICATION everything FOR ALL TABLES;
+            CREATE FUNCTION note() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO front VALUES (3); END';
+            CREATE EVENT TRIGGER note ON ddl_command_end EXECUTE FUNCTION note()";
+        let mut session = client(cluster, schema).await;
+        let slot = "SELECT pg_create_logical_replication_slot('feed', 'pgoutput')";
+        session.execute(slot).await.unwrap();
+        (session
+            .execute("INSERT INTO front VALUES (1); DELETE FROM kept")
+            .await)
+            .unwrap();
+        let kinds = session.execute(KINDS_IN_THE_FEED).await.unwrap();
+        assert_eq!(kinds.integers().concat(), b"BRIC".map(i64::from));
+        back_up(&operator).await
+    });
+    let work = "INSERT INTO front VALUES (2); DELETE FROM kept; CREATE SCHEMA s; SELECT id FROM kept ORDER BY id";
+    assert_eq!(restored(&repository, None, work), [[-3], [-2], [-1]]);
 }
 
 #[test]

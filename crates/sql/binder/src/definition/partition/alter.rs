@@ -79,6 +79,7 @@ impl Editor<'_> {
             // These concern the one table. They are listed, so that a new action must say which it is.
             Action::SetPersistence(_)
             | Action::SetReplicaIdentity(_)
+            | Action::SetRuleFiring(..)
             | Action::SetOptions(_)
             | Action::ResetOptions(_)
             | Action::Rename(_)

@@ -37,6 +37,10 @@ impl Editor<'_> {
         (routine.returns, routine.returns_set) =
             (self.result_type(&routine, declared)?, create.returns_set);
         check_pseudo_types(&routine)?;
+        if routine.returns == RoutineType::EventTrigger {
+            self.names
+                .require_version(base::ClusterVersion::V8, "an event trigger")?;
+        }
         self.configure_routine(&mut routine, &create.options)?;
         let routine = self.put_routine(routine, create.or_replace)?;
         self.redefined.insert(routine.oid);
@@ -188,18 +192,14 @@ fn check_parameter(kind: RoutineKind, earlier: &[Parameter], it: &Parameter) -> 
 }
 
 pub(super) fn check_pseudo_types(routine: &Routine) -> Bound<()> {
-    let is_trigger = routine.returns == RoutineType::Trigger;
+    let is_trigger = routine.returns.is_trigger();
     if !routine.is_polymorphic()
         && routine
             .types()
             .any(|it| matches!(it, RoutineType::Polymorphic(_)))
     {
         invalid("cannot determine result data type")
-    } else if routine
-        .parameters
-        .iter()
-        .any(|it| it.ty == RoutineType::Trigger)
-    {
+    } else if routine.parameters.iter().any(|it| it.ty.is_trigger()) {
         Err(SqlError::unsupported("a parameter of type trigger"))
     } else if is_trigger && !matches!(routine.body, Body::PlPgSql(_)) {
         invalid("SQL functions cannot return type trigger")

@@ -143,7 +143,7 @@ fn may_change_meanings(command: &Command) -> bool {
         CreateDatabase(..) | Configure(..) | CreateIndex(..) | Comment(..) | Trigger(..) => false,
         Publish(..) | Truncate(..) | Refresh(..) | Reindex(..) | Lock(..) | CreateRole(..) => false,
         AlterRole(..) | GrantRole(..) | Grant(..) | ReassignOwned(..) => false,
-        DiscardTemporary => false,
+        DiscardTemporary | Rule(..) | CreateEventTrigger(..) => false,
     }
 }
 

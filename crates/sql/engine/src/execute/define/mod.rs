@@ -1,6 +1,7 @@
 //! Runs definitions: the catalog's part is left to an [`Author`], and the rows' part is done here.
 
 mod check_index;
+mod event_triggers;
 mod fill;
 mod in_use;
 mod refresh;
@@ -20,6 +21,7 @@ use parser::ast::Access;
 use parser::ast::definition::{Behavior, Command, Definition, Kind, TableLock};
 use types::{SqlError, SqlState};
 
+pub use event_triggers::Occasions;
 pub use renewal::Renewals;
 
 use super::Executor;
@@ -45,6 +47,11 @@ impl Executor {
         );
         let request = request(Step::Run(command), session_state);
         let mut settled = author.settle(&request).await?;
+        if Box::pin(self.fire_before((definition.tag, &settled), session_state, author.txn)).await?
+        {
+            // What the triggers have done may change what the command comes to.
+            settled = Box::pin(author.settle(&request)).await?;
+        }
         refuse_if_checks_are_pending(definition, &settled, session_state)?;
         in_use::refuse_if_under_a_cursor(definition, &settled, session_state)?;
         if let Some(index) = settled.alteration.awaited_index {
@@ -73,11 +80,23 @@ impl Executor {
             Box::pin(self.refresh(&refresh.name, &settled, session_state, author.txn)).await?;
         }
         author.store(&settled).await?;
-        if let Command::CreateMaterializedView(create) = command
+        Box::pin(self.complete(definition, &settled, session_state, txn)).await
+    }
+
+    /// What follows once the catalog is stored: filling a new table, and the event triggers.
+    async fn complete(
+        &self,
+        definition: &Definition,
+        settled: &Settled,
+        session_state: &SessionState,
+        txn: &mut Transaction,
+    ) -> Result<CommandTag, Failure> {
+        let mut tag = CommandTag::Plain(definition.tag);
+        if let Command::CreateMaterializedView(create) = &definition.command
             && let Some(table) = settled.new_table().filter(|_| create.with_data)
         {
             let filling = self.populate(table, fill::Contents::Empty, session_state, txn);
-            return Ok(CommandTag::Select(Box::pin(filling).await?));
+            tag = CommandTag::Select(Box::pin(filling).await?);
         }
         if let Command::CreateTable(create) = &definition.command
             && let Some(query) = &create.source
@@ -86,9 +105,10 @@ impl Executor {
             let count = self
                 .fill_new_table(table, query, session_state, txn)
                 .await?;
-            return Ok(CommandTag::Select(count));
+            tag = CommandTag::Select(count);
         }
-        Ok(CommandTag::Plain(definition.tag))
+        Box::pin(self.fire_after((definition.tag, settled), session_state, txn)).await?;
+        Ok(tag)
     }
 
     /// `pg_dump` locks each table that it will read. One that has its name only in an imported snapshot
@@ -133,7 +153,7 @@ impl Executor {
         Ok(())
     }
 
-    /// Whether it makes an index that is built in one transaction: on a temporary table, on each of a table's partitions, or
+    /// Whether it makes an index that is built in one transaction: under an event trigger, on a temporary table, on each of a table's partitions, or
     /// in a dump whose later grants its routines may need.
     pub async fn indexes_at_once(
         &self,
@@ -146,7 +166,11 @@ impl Executor {
         let (latest, _) = self.catalogs.latest(session_state.database_oid).await?;
         let names = session_state.names_in(session_state.draft.borrow().over(&latest));
         let found = names.relation(create.table.schema.as_deref(), &create.table.name);
-        if found.is_some_and(|it| it.schema().is_temporary()) {
+        let fires = |event| !latest.event_triggers_on(event, definition.tag).is_empty();
+        if found.is_some_and(|it| it.schema().is_temporary())
+            || fires(catalog::DdlEvent::Start)
+            || fires(catalog::DdlEvent::End)
+        {
             return Ok(true);
         }
         let is_partitioned =

@@ -23,6 +23,8 @@ const MAX_CURSORS: usize = 1000;
 
 #[derive(Default)]
 pub struct Calls {
+    /// The events whose triggers are running.
+    pub(crate) occasions: crate::execute::define::Occasions,
     stack: RefCell<Vec<Call>>,
     /// Whether the client's statement is a transaction by itself, which a procedure may then end.
     is_alone: Cell<bool>,
@@ -131,6 +133,8 @@ impl Calls {
 
     pub fn restore(&self, saved: &SavedCalls) {
         let Self {
+            // An event ends with the definition that fires it.
+            occasions: _,
             cursors,
             unnamed_cursors,
             // A statement has its own place in their log. A transaction's end closes them.

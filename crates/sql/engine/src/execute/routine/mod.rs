@@ -303,6 +303,11 @@ impl Context<'_> {
         Ok(self.enter(invocation, Some(firing)).await?.into_value())
     }
 
+    pub(super) async fn call_event_trigger(&self, function: Oid) -> Result<(), Failure> {
+        let invocation = Invocation::new((function, None), Row::new(), &self.run.catalog)?;
+        self.enter(invocation, None).await.map(drop)
+    }
+
     async fn enter(
         &self,
         invocation: Invocation,
@@ -355,7 +360,8 @@ impl Nest<'_> {
             }
             self.collation = invocation.collation;
             let frame = self.session_state.calls.enter(self.caller, self.firing)?;
-            if self.firing.is_none() {
+            // Whoever fires a trigger of any kind needs no right to its function.
+            if !routine.returns.is_trigger() {
                 let (actor, other) = (
                     variables.actor(),
                     self.caller.and_then(|it| it.definer.or(it.opener)),

@@ -109,11 +109,10 @@ impl Services<'_> {
             Service::ConnectionId => i64::from(self.session_state.connection_id).into(),
             Service::ClientAddress => self.client_address()?,
             Service::ClientPort => self.client_port(),
+            Service::Query => self.query()?,
             Service::Variable | Service::ChangingVariable => self.variable(operands)?,
             Service::SetVariable => self.set_variable(operands)?,
-            Service::Catalog(inquiry @ Inquiry::Privilege(_)) => {
-                self.has_right(inquiry, operands)?
-            }
+            Service::Catalog(it @ Inquiry::Privilege(_)) => self.has_right(it, operands)?,
             Service::Catalog(inquiry) => self.mirror().answer(inquiry, operands)?,
             Service::Reference(ty) => {
                 self.reference(ty, operands.first().unwrap_or(&Value::Null))?
@@ -139,6 +138,8 @@ impl Services<'_> {
             | Service::Sleep
             | Service::TransitionRows
             | Service::ListeningChannels
+            | Service::DefinedObjects
+            | Service::DroppedObjects
             // `session::restore` undoes what these do.
             | Service::NextValue
             | Service::Notify
@@ -150,6 +151,11 @@ impl Services<'_> {
             | Service::Statistics(_)
             | Service::Replication(_) => return Ok(None),
         }))
+    }
+
+    fn query(&self) -> Result<Value, SqlError> {
+        let text = self.session_state.activity.query().map(Value::from);
+        text.ok_or_else(|| SqlError::unsupported("current_query() in so long a query"))
     }
 
     fn client_port(&self) -> Value {

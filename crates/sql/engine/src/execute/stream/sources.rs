@@ -134,6 +134,23 @@ async fn next_of(records: &mut ListReader<Value>, cx: &Context<'_>) -> Result<Ro
     Ok(Box::new(record.into_iter().map(|it| Ok(vec![it]))))
 }
 
+impl crate::SessionState {
+    /// The rows of a function that lists something of the session's own, if `service` is one.
+    fn rows_at_hand(
+        &self,
+        service: types::Service,
+        width: usize,
+    ) -> Option<Result<Vec<Row>, types::SqlError>> {
+        use types::Service::{DefinedObjects, DroppedObjects, ListeningChannels};
+        let channels = || self.listener.channel_names().into_iter().map(|it| vec![it]);
+        match service {
+            ListeningChannels => Some(Ok(channels().collect())),
+            DefinedObjects | DroppedObjects => Some(self.calls.occasions.rows_of(service, width)),
+            _ => None,
+        }
+    }
+}
+
 /// The function and its arguments, unless this is an ordinary expression, which is its own argument.
 fn parts(call: &SetCall) -> (Option<Operation>, &[Expr]) {
     match &call.call {
@@ -192,9 +209,10 @@ impl Expansion {
                     rest = rows.take_rest();
                     Box::new(rows.into_iter().map(Ok))
                 }
-                Some(Operation::Service(types::Service::ListeningChannels)) => {
-                    let names = cx.session_state.listener.channel_names();
-                    Box::new(names.into_iter().map(|it| Ok(vec![it])))
+                Some(Operation::Service(it))
+                    if let Some(rows) = cx.session_state.rows_at_hand(it, call.width) =>
+                {
+                    Box::new(rows?.into_iter().map(Ok))
                 }
                 Some(operation @ Operation::Service(types::Service::Replication(it))) => {
                     let rows = Box::pin(cx.replication_rows(it, values)).await?;

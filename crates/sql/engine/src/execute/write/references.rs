@@ -125,7 +125,7 @@ impl Context<'_> {
 
     /// The child's defaults and checks are its owner's code, and so run with its owner's rights.
     async fn carry_out(&self, departures: &[Departure]) -> Result<(), Failure> {
-        let action = planner::action(departures);
+        let action = planner::action(departures)?;
         let deletes = matches!(action.kind, binder::WriteKind::Delete(_));
         let (write, plan_context) = planner::lone_write(action, &self.run.catalog)?;
         // As in PostgreSQL, a routine that runs for one parent's child may change those of the next.

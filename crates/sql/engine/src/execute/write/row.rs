@@ -54,6 +54,9 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
 
     /// Returns the row as it is stored, unless a trigger has said to leave it out.
     pub(super) async fn insert_row(&mut self, values: Row) -> Result<Option<Row>, Failure> {
+        if self.table().is_facade() {
+            return Box::pin(self.fire_instead(None, Some(values))).await;
+        }
         let Some(admitted) = self.admit_new(values).await? else {
             return Ok(None);
         };
@@ -89,6 +92,9 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         let mut new = old.to_vec();
         for (&column, value) in assigned.iter().zip(values) {
             new[column] = value;
+        }
+        if self.table().is_facade() {
+            return Box::pin(self.fire_instead(Some(old), Some(new))).await;
         }
         let assigned = &*home.columns(&self.write.assigned);
         self.refuse_if_changed(home, old, "updated")?;
@@ -165,6 +171,11 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
 
     /// Deletes a locked row, unless a trigger has said to leave it. Returns whether it has.
     pub(super) async fn delete(&mut self, old: &[Value]) -> Result<bool, Failure> {
+        if self.table().is_facade() {
+            return Ok(Box::pin(self.fire_instead(Some(old), None))
+                .await?
+                .is_some());
+        }
         let home = self.write.home_of(old)?;
         self.delete_from(home, &home.stored(old)).await
     }

@@ -41,7 +41,7 @@ impl RowChange<'_> {
 }
 
 impl<S: RowSink> Writer<'_, '_, S> {
-    /// Returns whether the change is to go ahead.
+    /// Returns whether the change is to go ahead. A view's INSTEAD OF triggers pass a row along in the same way.
     pub(super) async fn fire_before(
         &self,
         home: Home<'_>,
@@ -55,7 +55,11 @@ impl<S: RowSink> Writer<'_, '_, S> {
             new: new.as_ref().map(|it| &it[..]),
             assigned,
         };
-        let triggers = change.triggers(table, TriggerTiming::Before);
+        let timing = match table.is_facade() {
+            true => TriggerTiming::InsteadOf,
+            false => TriggerTiming::Before,
+        };
+        let triggers = change.triggers(table, timing);
         if let Some(new) = new.as_mut().filter(|_| !triggers.is_empty()) {
             let values = new.iter_mut().zip(&table.columns);
             (values.filter(|it| is_generated(it.1))).for_each(|it| *it.0 = Value::Null);
@@ -82,6 +86,20 @@ impl<S: RowSink> Writer<'_, '_, S> {
             }
         }
         Ok(true)
+    }
+
+    /// Hands a view's row to its triggers, in place of any change. Returns the row as they leave it, unless
+    /// they say that they did nothing. `new` is `None` for a deletion.
+    pub(super) async fn fire_instead(
+        &self,
+        old: Option<&[Value]>,
+        mut new: Option<Row>,
+    ) -> Result<Option<Row>, Failure> {
+        let home = self
+            .write
+            .home_of(old.or(new.as_deref()).unwrap_or_default())?;
+        let is_done = self.fire_before(home, old, new.as_mut(), &[]).await?;
+        Ok(is_done.then(|| new.unwrap_or_default()))
     }
 
     /// Puts the values of a trigger's result in `row`, and says whether any has changed. The result

@@ -47,6 +47,7 @@ pub enum Action {
     Detach(QualifiedName),
     DeferConstraint(String, Deferral),
     SetFiring(super::Triggers, catalog::Firing),
+    SetRuleFiring(String, catalog::Firing),
     Sequence(Vec<SequenceOption>),
     AddLabel {
         label: String,

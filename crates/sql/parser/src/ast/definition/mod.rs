@@ -4,6 +4,7 @@ mod access;
 mod alter;
 mod publication;
 mod routine;
+mod rule;
 mod table;
 
 pub use access::{
@@ -12,10 +13,11 @@ pub use access::{
 pub use alter::{Action, Alter, ColumnAction, LabelPlace, SequenceOption};
 pub use publication::{Publish, PublishVerb, TableToPublish};
 pub use routine::{
-    CreateAggregate, CreateRoutine, CreateTrigger, ParameterDefinition, RoutineBody,
-    RoutineCommand, RoutineName, RoutineOption, TriggerAction, TriggerCommand, Triggers,
-    TypeReference,
+    CreateAggregate, CreateEventTrigger, CreateRoutine, CreateTrigger, ParameterDefinition,
+    RoutineBody, RoutineCommand, RoutineName, RoutineOption, TriggerAction, TriggerCommand,
+    Triggers, TypeReference,
 };
+pub use rule::{RuleAction, RuleCommand};
 pub use table::{
     ColumnDefinition, ColumnSource, Constraint, ConstraintKind, CreateIndex, CreateTable,
     ForeignKey, IndexKey, Key, Like, LikeParts, StorageOption, TableElement,
@@ -53,6 +55,8 @@ pub enum Command {
     Comment(Comment),
     Routine(Box<RoutineCommand>),
     Trigger(TriggerCommand),
+    Rule(RuleCommand),
+    CreateEventTrigger(CreateEventTrigger),
     Publish(Publish),
     Truncate(Truncate),
     DiscardTemporary,
@@ -73,6 +77,7 @@ pub enum Kind {
     Database,
     Role,
     Extension,
+    EventTrigger,
     Publication,
     Schema,
     Table,
@@ -91,6 +96,7 @@ impl Kind {
             Self::Role => "role",
             Self::Extension => "extension",
             Self::Publication => "publication",
+            Self::EventTrigger => "event trigger",
             Self::Schema => "schema",
             Self::Table => "table",
             Self::Index => "index",

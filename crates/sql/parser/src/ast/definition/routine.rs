@@ -168,3 +168,11 @@ impl TriggerCommand {
         }
     }
 }
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CreateEventTrigger {
+    pub name: String,
+    pub event: catalog::DdlEvent,
+    pub tags: Vec<String>,
+    pub function: QualifiedName,
+}

@@ -84,6 +84,7 @@ fn action(command: pg::AlterTableCmd, table: &str) -> Parsed<Action> {
             Action::Column(name, ColumnAction::DropExpression { if_exists })
         }
         _ if let Some(action) = super::trigger::set_firing(subtype, &name) => action,
+        _ if let Some(action) = super::rule::set_firing(subtype, &name) => action,
         (_, given) => Action::Column(name, column_action(subtype, given)?),
     })
 }

@@ -5,12 +5,14 @@ mod alter;
 mod cluster;
 mod column;
 mod constraint;
+mod event_trigger;
 mod index;
 mod materialized_view;
 mod object;
 mod partition;
 mod publication;
 pub mod routine;
+mod rule;
 mod sequence;
 mod table;
 mod trigger;
@@ -34,6 +36,9 @@ pub fn definition(node: NodeEnum, text: &str) -> Parsed<Definition> {
     let command = match node {
         NodeEnum::CreateFunctionStmt(it) => routine::create(*it, text)?,
         node if is_of_a_routine_or_trigger(&node) => of_a_routine_or_trigger(node)?,
+        node if object_type(&node) == pg::ObjectType::ObjectRule => rule::command(node)?,
+        NodeEnum::CreateEventTrigStmt(it) => event_trigger::create(it)?,
+        NodeEnum::AlterEventTrigStmt(it) => event_trigger::enable(it),
         NodeEnum::CreatedbStmt(it) => cluster::create_database(it)?,
         NodeEnum::DropdbStmt(it) => cluster::drop_database(it),
         NodeEnum::AlterDatabaseSetStmt(it) => cluster::configure_database(it)?,
@@ -79,7 +84,7 @@ pub fn definition(node: NodeEnum, text: &str) -> Parsed<Definition> {
         NodeEnum::AlterDefaultPrivilegesStmt(it) => access::default_privileges(it)?,
         NodeEnum::DropOwnedStmt(it) => access::drop_owned(it)?,
         NodeEnum::ReassignOwnedStmt(it) => access::reassign_owned(it)?,
-        other => return Err(refusal(&other)),
+        other => return Err(node::unsupported(&other)),
     };
     Ok(command.into())
 }
@@ -94,6 +99,7 @@ fn object_type(node: &NodeEnum) -> pg::ObjectType {
         NodeEnum::CommentStmt(it) => it.objtype(),
         NodeEnum::DefineStmt(it) => it.kind(),
         NodeEnum::AlterFunctionStmt(it) => it.objtype(),
+        NodeEnum::RuleStmt(_) => pg::ObjectType::ObjectRule,
         NodeEnum::CreateTrigStmt(_) => pg::ObjectType::ObjectTrigger,
         _ => pg::ObjectType::Undefined,
     }
@@ -130,16 +136,6 @@ fn of_a_routine_or_trigger(node: NodeEnum) -> Parsed<Command> {
     }
 }
 
-/// Says what to do in place of the statements that migrations often have.
-fn refusal(statement: &NodeEnum) -> SqlError {
-    use NodeEnum::*;
-    let hint = match statement {
-        ListenStmt(_) | NotifyStmt(_) => "Poll a table with FOR UPDATE SKIP LOCKED.",
-        _ => return node::unsupported(statement),
-    };
-    node::unsupported(statement).with_hint(hint)
-}
-
 impl From<Command> for Definition {
     fn from(command: Command) -> Self {
         let tags = |kind| match kind {
@@ -147,6 +143,7 @@ impl From<Command> for Definition {
             Kind::Role => ("ALTER ROLE", "DROP ROLE"),
             Kind::Extension => ("ALTER EXTENSION", "DROP EXTENSION"),
             Kind::Publication => ("ALTER PUBLICATION", "DROP PUBLICATION"),
+            Kind::EventTrigger => ("ALTER EVENT TRIGGER", "DROP EVENT TRIGGER"),
             Kind::Schema => ("ALTER SCHEMA", "DROP SCHEMA"),
             Kind::Table => ("ALTER TABLE", "DROP TABLE"),
             Kind::Index => ("ALTER INDEX", "DROP INDEX"),
@@ -178,6 +175,8 @@ impl From<Command> for Definition {
             Command::Comment(_) => "COMMENT",
             Command::Routine(it) => it.tag(),
             Command::Trigger(it) => it.tag(),
+            Command::Rule(it) => it.tag(),
+            Command::CreateEventTrigger(_) => "CREATE EVENT TRIGGER",
             Command::Publish(it) => it.tag(),
             Command::Truncate(_) => "TRUNCATE TABLE",
             Command::Reindex(..) => "REINDEX",
@@ -207,6 +206,7 @@ fn kind(verb: &str, object: pg::ObjectType) -> Parsed<Kind> {
         Object::ObjectRole => Kind::Role,
         Object::ObjectExtension => Kind::Extension,
         Object::ObjectPublication => Kind::Publication,
+        Object::ObjectEventTrigger => Kind::EventTrigger,
         Object::ObjectSchema => Kind::Schema,
         Object::ObjectTable => Kind::Table,
         Object::ObjectIndex => Kind::Index,

@@ -120,7 +120,10 @@ pub fn create_as(statement: pg::CreateTableAsStmt) -> Parsed<Command> {
 
 /// `SELECT .. INTO table`, with that clause taken out of the query.
 pub fn select_into(query: pg::SelectStmt, into: pg::IntoClause) -> Parsed<Definition> {
-    Ok(Command::CreateTable(from_query(query, into)?).into())
+    Ok(Definition {
+        tag: "SELECT INTO",
+        command: Command::CreateTable(from_query(query, into)?),
+    })
 }
 
 fn from_query(query: pg::SelectStmt, into: pg::IntoClause) -> Parsed<CreateTable> {

@@ -34,7 +34,6 @@ pub fn create(statement: pg::CreateTrigStmt) -> Parsed<Command> {
         constrrel,
     } = statement;
     refuse([
-        (timing == INSTEAD_OF, "an INSTEAD OF trigger"),
         (constrrel.is_some(), "FROM in a constraint trigger"),
         (
             replace && isconstraint,
@@ -46,10 +45,10 @@ pub fn create(statement: pg::CreateTrigStmt) -> Parsed<Command> {
         or_replace: replace,
         function: node::qualified_name(node::each(funcname, node::word)?)?,
         arguments: node::each(args, node::constant_text)?,
-        timing: if timing == BEFORE {
-            TriggerTiming::Before
-        } else {
-            TriggerTiming::After
+        timing: match timing {
+            BEFORE => TriggerTiming::Before,
+            INSTEAD_OF => TriggerTiming::InsteadOf,
+            _ => TriggerTiming::After,
         },
         level: if row {
             TriggerLevel::Row

@@ -58,9 +58,11 @@ pub fn parse_plpgsql(text: &str, heading: &Heading<'_>) -> Parsed<Program> {
         depth: 0,
         sites: 0,
     };
-    let of_trigger = TRIGGER_VARIABLES
-        .iter()
-        .filter(|_| heading.returns == Returns::Trigger);
+    let of_trigger: &[&str] = match heading.returns {
+        Returns::Trigger => &TRIGGER_VARIABLES,
+        Returns::EventTrigger => &["tg_event", "tg_tag"],
+        _ => &[],
+    };
     for name in heading
         .parameters
         .iter()

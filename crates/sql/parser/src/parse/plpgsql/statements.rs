@@ -204,7 +204,7 @@ impl Reader<'_> {
                 return Ok(Action::Return(Some(self.expression(&[";"])?)));
             }
             Returns::Outputs => "function with OUT parameters",
-            Returns::Void => "function returning void",
+            Returns::Void | Returns::EventTrigger => "function returning void",
             Returns::FromProcedure => "a procedure",
         };
         let message = format!("RETURN cannot have a parameter in {place}");

@@ -34,6 +34,14 @@ impl Interpreter<'_, '_> {
                     .map(|(value, ty)| Variable::new(value, ty)),
             );
         }
+        if self
+            .invocation
+            .is_some_and(|it| it.routine.returns == RoutineType::EventTrigger)
+            && let Some(it) = self.nest.session_state.calls.occasions.current()
+        {
+            self.variables
+                .extend([it.event.name(), it.tag].map(|it| Variable::new(it.into(), Type::Text)));
+        }
         if let Some(invocation) = self.invocation {
             invocation.note_catalog(&mut self.variables);
         }

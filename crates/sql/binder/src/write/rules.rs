@@ -1,0 +1,111 @@
+//! What `DO INSTEAD NOTHING` leaves of a write.
+
+use std::rc::Rc;
+
+use catalog::TriggerEvent;
+use parser::ast::With;
+use types::{Expr, Operation, SqlError, SqlState};
+
+use super::{Described, Write, WriteKind};
+use crate::Bound;
+use crate::algebra::Relation;
+use crate::query::replace;
+
+/// Narrows a write to the rows that no rule of its table turns away. `with` is that of its statement.
+pub fn obey((mut write, columns): Described, with: &With) -> Bound<Described> {
+    if !write.table.rewrite_rules.is_empty() {
+        narrow(&mut write, with)?;
+    }
+    Ok((write, columns))
+}
+
+fn narrow(
+    Write {
+        table,
+        kind,
+        returning,
+    }: &mut Write,
+    with: &With,
+) -> Bound<()> {
+    let refuse = |message| Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
+    let (name, bars_upserts) = (
+        table.name.clone(),
+        table.rules_on(TriggerEvent::Update).next().is_some(),
+    );
+    let event = match kind {
+        WriteKind::Insert(it) if it.on_conflict.is_some() && bars_upserts => {
+            return refuse(format!(
+                "INSERT with ON CONFLICT clause cannot be used with table \"{name}\", which has UPDATE rules"
+            ));
+        }
+        WriteKind::Merge(..) => {
+            return refuse(format!(
+                "cannot execute MERGE on relation \"{name}\", which has rules"
+            ));
+        }
+        WriteKind::Insert(_) => TriggerEvent::Insert,
+        WriteKind::Update(..) => TriggerEvent::Update,
+        WriteKind::Delete(_) => TriggerEvent::Delete,
+    };
+    let conditions = table
+        .rules_on(event)
+        .map(|it| it.condition.as_ref().map(is_not_true));
+    match conditions.collect::<Option<Vec<_>>>() {
+        Some(all) => Expr::all(all)
+            .into_iter()
+            .for_each(|it| keep_only(it, kind)),
+        None if returning.is_some() => {
+            return refuse(format!(
+                "cannot perform {} RETURNING on relation \"{name}\"",
+                event.word()
+            ));
+        }
+        None if with.writes() => {
+            return Err(SqlError::unsupported(
+                "a WITH that writes, in a statement that a rule does away with,",
+            ));
+        }
+        None => {
+            // No statement is left to fire any.
+            Rc::make_mut(table).triggers.clear();
+            keep_only(Expr::Constant(false.into()), kind);
+        }
+    }
+    Ok(())
+}
+
+fn is_not_true(condition: &Expr) -> Expr {
+    let holds = Expr::Apply(
+        Operation::Coalesce,
+        vec![condition.unmarked(), Expr::Constant(false.into())],
+    );
+    Expr::Apply(Operation::Not, vec![holds])
+}
+
+/// `condition` reads the old row and the new as a rule's does.
+fn keep_only(mut condition: Expr, kind: &mut WriteKind) {
+    let assignments = match &*kind {
+        WriteKind::Update(_, all) => &all[..],
+        _ => &[],
+    };
+    replace(&mut condition, &mut |part| {
+        let Expr::Column(at) = *part else { return None };
+        let assigned = assignments.iter().find(|it| 2 * it.column + 1 == at);
+        Some(assigned.map_or(Expr::Column(at / 2), |it| it.value.clone()))
+    });
+    match kind {
+        WriteKind::Insert(insertion) => {
+            let whole = (0..insertion.completion.len()).map(Expr::Column).collect();
+            let given = std::mem::replace(&mut insertion.given, Relation::unit());
+            insertion.given = given
+                .project(std::mem::replace(&mut insertion.completion, whole))
+                .filter(Some(condition));
+        }
+        WriteKind::Update(choice, _) | WriteKind::Delete(choice) => {
+            choice.filter = Expr::all(Vec::from_iter(
+                choice.filter.take().into_iter().chain([condition]),
+            ));
+        }
+        WriteKind::Merge(..) => unreachable!("it has been refused"),
+    }
+}

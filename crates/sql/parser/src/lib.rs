@@ -20,8 +20,9 @@ pub use parse::spelling::{
     with_outputs_named,
 };
 pub use parse::{
-    MAX_NESTING, as_it_was_meant, copied_bytes, is_inflated, parse, parse_expression,
-    parse_plpgsql, parse_standard_body, parse_stored, parse_type_name,
+    MAX_NESTING, as_it_was_meant, copied_bytes, is_inflated, may_name_its_database, parse,
+    parse_expression, parse_plpgsql, parse_standard_body, parse_stored, parse_type_name,
+    without_database,
 };
 pub use print::{Printer, Reviser};
 pub use tokens::Census;

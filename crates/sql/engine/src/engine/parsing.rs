@@ -63,6 +63,27 @@ impl Engine {
         self.lifted(text, |cache, lifted| cache.recall_lifted(lifted))
     }
 
+    /// The text to prepare in place of one for which the parser gave `error`, if that is only because its
+    /// names have the session's `database` in front.
+    pub(crate) async fn without_database(
+        &self,
+        (text, error): (&str, SqlError),
+        database: &str,
+    ) -> Result<String, SqlError> {
+        if !parser::may_name_its_database(text, &error) {
+            return Err(error);
+        }
+        let mut room = self.memory().charge();
+        room.await_room(
+            &self.host,
+            Census::of(text).parsing_bytes + copied_bytes(text),
+        )
+        .await?;
+        let (text, database) = (text.to_owned(), database.to_owned());
+        let respell = move || parser::without_database(&text, &database);
+        self.host.compute(u64::MAX, respell).await?
+    }
+
     /// The parser cannot pause, so in a crowd it gives way beforehand.
     async fn await_turn_to_parse(&self, text: &str) {
         if text.len() > MAX_CHEAP_TEXT_BYTES && self.host.is_crowded() {

@@ -317,7 +317,14 @@ impl Session {
 
     /// The statements of a query, to be run once.
     pub async fn parse(&self, text: &str) -> Result<Rc<[SimpleStatement]>, SqlError> {
-        self.engine.prepare_simple(text).await
+        let (engine, database) = (&self.engine, &self.session_state.database);
+        match engine.prepare_simple(text).await {
+            Err(error) => {
+                let text = Box::pin(engine.without_database((text, error), database)).await?;
+                Box::pin(engine.prepare_simple(&text)).await
+            }
+            statements => statements,
+        }
     }
 
     /// The same, if statements of their shapes have been parsed lately.

@@ -101,21 +101,20 @@ impl Session {
         if name.is_empty() {
             self.close_statement(name);
         }
-        let (prepared, (mut description, plan)) =
-            match &*self.engine.prepare(text, declared).await? {
-                [] => (None, (describe_unbound(declared, None), None)),
-                [prepared] => {
-                    self.admit(prepared)?;
-                    (
-                        Some(prepared.clone()),
-                        self.describe(prepared, declared).await?,
-                    )
-                }
-                _ => {
-                    let message = "cannot insert multiple commands into a prepared statement";
-                    return Err(SqlError::new(SqlState::SYNTAX_ERROR, message).into());
-                }
-            };
+        let (prepared, (mut description, plan)) = match &*self.script_of(text, declared).await? {
+            [] => (None, (describe_unbound(declared, None), None)),
+            [prepared] => {
+                self.admit(prepared)?;
+                (
+                    Some(prepared.clone()),
+                    self.describe(prepared, declared).await?,
+                )
+            }
+            _ => {
+                let message = "cannot insert multiple commands into a prepared statement";
+                return Err(SqlError::new(SqlState::SYNTAX_ERROR, message).into());
+            }
+        };
         if !name.is_empty() && description.time_literals != TimeLiterals::Absolute {
             self.open_implicit_block();
             Rc::make_mut(&mut description).preparation = Some(Preparation {
@@ -342,6 +341,21 @@ impl Session {
             None => Box::pin(self.plan_to_describe(prepared)).await?,
         };
         Ok((plan.description.clone(), Some(plan)))
+    }
+
+    async fn script_of(
+        &self,
+        text: &str,
+        declared: &[Option<Type>],
+    ) -> Result<Rc<[Rc<Prepared>]>, SqlError> {
+        let (engine, database) = (&self.engine, &self.session_state.database);
+        match engine.prepare(text, declared).await {
+            Err(error) => {
+                let text = Box::pin(engine.without_database((text, error), database)).await?;
+                Box::pin(engine.prepare(&text, declared)).await
+            }
+            script => script,
+        }
     }
 
     async fn plan_to_describe(&mut self, prepared: &Prepared) -> Result<Rc<Plan>, Failure> {

@@ -13,6 +13,7 @@ mod composite;
 mod copies;
 mod copy;
 mod cursor;
+mod database_names;
 mod definition;
 mod dialect;
 mod explain;
@@ -35,6 +36,7 @@ use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
 use types::{SqlError, SqlState};
 
+pub use self::database_names::{may_name_its_database, without_database};
 pub use self::definition::routine::parse_standard_body;
 pub use self::dialect::as_it_was_meant;
 pub use self::nesting::MAX_NESTING;

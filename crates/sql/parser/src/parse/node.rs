@@ -86,7 +86,9 @@ pub fn option(node: NodeEnum) -> Parsed<(String, Option<NodeEnum>)> {
 pub fn qualified_name(mut words: Vec<String>) -> Parsed<QualifiedName> {
     let name = present(words.pop())?;
     let schema = words.pop();
-    refuse([(!words.is_empty(), "a name qualified by its database")])?;
+    if !words.is_empty() {
+        return Err(super::database_names::refusal());
+    }
     Ok(QualifiedName { schema, name })
 }
 
@@ -108,8 +110,10 @@ pub fn table(relation: Option<pg::RangeVar>) -> Parsed<TableReference> {
              }| (aliasname, colnames),
         )
         .unzip();
+    if !catalogname.is_empty() {
+        return Err(super::database_names::refusal());
+    }
     refuse([
-        (!catalogname.is_empty(), "a name qualified by its database"),
         (relpersistence == "u", "UNLOGGED here"),
         (
             column_aliases.is_some_and(|names| !names.is_empty()),

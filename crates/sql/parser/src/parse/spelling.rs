@@ -108,7 +108,7 @@ pub fn spelling_of_body(body: &str) -> Parsed<Vec<Spelling>> {
     })
 }
 
-fn tree_of(query: &str) -> Parsed<Json> {
+pub(super) fn tree_of(query: &str) -> Parsed<Json> {
     serde_json::to_value(&run_grammar(query)?.protobuf).map_err(|it| syntax_error(it.to_string()))
 }
 

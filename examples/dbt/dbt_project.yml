@@ -1,0 +1,4 @@
+name: books
+profile: books
+flags:
+  send_anonymous_usage_stats: false

@@ -1,0 +1,1 @@
+SELECT * FROM {{ ref('entries') }} WHERE amount > 0

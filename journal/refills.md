@@ -74,3 +74,28 @@ Alone, beside one writer of 512 MiB on a busy machine, a sync's p99 was 24 ms, a
   A sender's crash costs only the shards on their way.
 - **Scattering each node's shards over the whole cluster.** A node's shards have four neighbours, so that Raft's messages batch and few triples of failures lose a shard. A wiped node draws on all four, which can send more than it can take.
   A lost node's copies go to nine or ten others. See [large maps](large-maps.md).
+
+## Slow disks, long absences and splits
+
+A later run refilled at 55 MiB a second, on a disk that other programs shared. Three things were changed. Each has a test, and none was timed on real nodes.
+
+**The throttle compares delays with their usual length.** Any sync over 10 ms slowed a copy, even where syncs took that long with no copy at all. The delays that remain at the least rate are now taken for usual, up to 25 ms.
+The rate falls at 1.5 times those, and halves at twice. In the unit test a disk with syncs of 15 ms went from 32 MiB a second to over 200.
+Measuring before the copy begins would be simpler, but a wiped node has no such time.
+
+**The log that is kept follows the room.** At 128 MiB for each shard, a few minutes' absence cost a whole copy. The bound is now the least of 4 GiB for each shard, the node's rows, an eighth of its spare room, and the entries that a sixteenth of its memory can index.
+At a low rate entries are small, so memory is the first bound: a node of 1 GiB keeps 670,000. Once a member has passed the bound, the long log spares it nothing, and is cut to 128 MiB at once.
+
+**A snapshot leaves out the rows that a split has moved.** A parent that was moved just after a split sent its child's rows too, since no compaction had dropped them yet.
+
+The balancer's own plans were counted in its imagined clusters, when one node joins:
+
+| nodes | shards | copied, in copies of all the data | the new node's share | rows sent by two steps |
+|---|---|---|---|---|
+| 3 | 3 | 1.33 | 0.75 | 8% |
+| 3 | 12, or 96 | 0.67 | 0.75 | none |
+| 4 | 4 | 1.28 | 0.6 | 12.5% |
+| 8 | 8 | 0.91 | 0.33 | 5% |
+| 8 | 32 | 0.46 | 0.33 | none |
+
+With one shard to a node, a split writes all three of its child's replicas, and a child may move in the second wave. A node with much data has many shards, so that was left as it is.

@@ -118,6 +118,8 @@ impl Budget {
         let replica = &mut settings.replica;
         replica.cache_bytes = replica.cache_bytes.min(memory_bytes / cores / 256);
         replica.max_unapplied_bytes = replica.max_unapplied_bytes.min(memory_bytes / cores / 64);
+        // The index of the log takes about 100 bytes for each entry.
+        replica.max_kept_entries = memory_bytes / cores / 16 / 100;
         // A coordinator has neither store nor locks. Small needs may take a quarter more than this.
         settings.sql.max_held_bytes = spare_bytes / 2;
         settings.sql.max_all_held_bytes = spare_bytes / 3 * 2;

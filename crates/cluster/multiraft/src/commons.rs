@@ -31,6 +31,7 @@ pub struct Commons {
     is_damaged: AtomicBool,
     is_out_of_room: AtomicBool,
     catch_up_bytes: AtomicU64,
+    log_tail_bytes: AtomicU64,
     is_slow: AtomicBool,
     slowness: Mutex<Option<Sickness>>,
     boards: Mutex<Vec<Arc<Mutex<Board>>>>,
@@ -88,6 +89,7 @@ impl Commons {
             is_damaged: AtomicBool::default(),
             is_out_of_room: AtomicBool::default(),
             catch_up_bytes: u64::MAX.into(),
+            log_tail_bytes: AtomicU64::default(),
             is_slow: AtomicBool::default(),
             slowness: Mutex::default(),
             boards: Mutex::default(),
@@ -159,6 +161,15 @@ impl Commons {
     pub(crate) fn may_catch_up_by(&self, bytes: u64) -> bool {
         let take = |left: u64| left.checked_sub(bytes);
         (self.catch_up_bytes.fetch_update(Relaxed, Relaxed, take)).is_ok()
+    }
+
+    /// Says how much log each group has room to keep for a member that is away.
+    pub fn allow_log_tails(&self, bytes: u64) {
+        self.log_tail_bytes.store(bytes, Relaxed);
+    }
+
+    pub(crate) fn allowed_log_tail_bytes(&self) -> usize {
+        self.log_tail_bytes.load(Relaxed) as usize
     }
 
     /// Why this node avoids leading, if it does.

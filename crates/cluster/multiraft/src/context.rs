@@ -34,8 +34,12 @@ pub struct Settings {
     pub cache_bytes: usize,
     /// The store is flushed, so that logs can be cut, each time the node has applied this much.
     pub flush_every_bytes: usize,
-    /// How much log a group keeps for a member that lags. One further behind needs a snapshot.
+    /// How much log a group keeps for a member that lags. One further behind needs a snapshot,
     pub log_tail_bytes: usize,
+    /// unless [the disk has room](Commons::allow_log_tails) for up to this many times as much,
+    pub max_log_tail_growth: usize,
+    /// and the groups of its thread then keep no more than this many entries, whose index is in memory.
+    pub max_kept_entries: usize,
     pub snapshot_chunk_bytes: usize,
     /// How fast a node sends and receives copies, all of them together, at most.
     pub copy_bytes_per_second: usize,
@@ -51,6 +55,8 @@ impl Default for Settings {
             cache_bytes: 4 << 20,
             flush_every_bytes: 128 << 20,
             log_tail_bytes: 128 << 20,
+            max_log_tail_growth: 32,
+            max_kept_entries: 1 << 20,
             snapshot_chunk_bytes: 512 << 10,
             copy_bytes_per_second: 400 << 20,
         }

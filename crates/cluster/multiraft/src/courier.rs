@@ -13,13 +13,15 @@ use std::time::Duration;
 
 use base::{GroupId, codec};
 use rpc::{CallError, Link};
-use storage::{DiskError, Space, View};
+use storage::{CompactionFilter, DiskError, Space, View};
 
 use crate::configuration::Configuration;
 use crate::context::{Context, TICK};
 use crate::message::{Bookmark, Chunk, Label, Page, Position, Receipt, Ticket, push_bytes};
 
 const WINDOW_PAGES: usize = 4;
+/// A page that has a record also ends once it has passed over this many pages' worth of moved keys.
+const MAX_SKIPPED_PAGES: usize = 32;
 /// A snapshot is given up after pauses of this much in all, with no page taken between them.
 const MAX_STALL: Duration = Duration::from_mins(1);
 /// The pause while the follower waits for its disk.
@@ -64,6 +66,7 @@ impl Delivery {
             to,
             link,
             view: context.disk.store.freeze(label.group).into(),
+            garbage: context.disk.store.compaction_filter(label.group),
             label,
             configuration,
             shared: Rc::downgrade(&shared),
@@ -95,6 +98,8 @@ struct Courier {
     to: base::NodeId,
     link: Link,
     view: Arc<dyn View + Send + Sync>,
+    /// As of the view. After a split, the store keeps the child's rows until it comes to compact them.
+    garbage: Option<Arc<dyn CompactionFilter>>,
     label: Label,
     configuration: Rc<Configuration>,
     shared: Weak<Shared>,
@@ -203,23 +208,33 @@ impl Courier {
         from.next.as_ref()?;
         let (view, group) = (self.view.clone(), self.label.group);
         let max_bytes = self.context.settings.snapshot_chunk_bytes;
-        Some((self.context.host).offload(move || read_page(&*view, group, from, max_bytes)))
+        let garbage = self.garbage.clone();
+        let read = move || read_page((&*view, garbage.as_deref()), group, from, max_bytes);
+        Some(self.context.host.offload(read))
     }
 }
 
 fn read_page(
-    view: &dyn View,
+    (view, garbage): (&dyn View, Option<&dyn CompactionFilter>),
     group: GroupId,
     from: Bookmark,
     max_bytes: usize,
 ) -> Result<Page, DiskError> {
     let (first_space, mut start) = from.next.expect("there is more to read");
     let (mut records, mut count, mut next) = (Vec::new(), 0, None);
+    let mut skipped_bytes = 0;
     for space in (Space::REPLICATED.into_iter()).skip_while(|it| *it != first_space) {
         view.scan(group, space, &start, None, &mut |key, value| {
-            if !records.is_empty() && records.len() + key.len() + value.len() > max_bytes {
+            let bytes = key.len() + value.len();
+            let is_full =
+                records.len() + bytes > max_bytes || skipped_bytes / MAX_SKIPPED_PAGES > max_bytes;
+            if !records.is_empty() && is_full {
                 next = Some((space, key.to_vec()));
                 return ControlFlow::Break(());
+            }
+            if garbage.is_some_and(|it| it.has_moved(space, key) && it.drops(space, key, value)) {
+                skipped_bytes += bytes;
+                return ControlFlow::Continue(());
             }
             codec::encode_into(&space, &mut records);
             push_bytes(&mut records, key);

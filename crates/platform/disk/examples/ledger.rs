@@ -8,15 +8,18 @@
 
 use std::collections::BTreeSet;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 use std::{env, fs, thread};
 
-use base::{GroupId, Key, Slot, TableId};
-use storage::{Batch, Space, Store};
+use base::{GroupId, Key, Slot, TableId, Timestamp};
+use storage::{Batch, CompactionFilter, Space, Store};
 
 const SHARDS: u32 = 12;
 const FIRST_GROUP: u32 = 16;
 const TRANSFERS_IN_A_BATCH: u64 = 250;
+/// Five minutes of history, at 4,000 a second.
+const RETAINED_TRANSFERS: u64 = 1_200_000;
 const REPORTS: u64 = 4;
 const ACCOUNTS: u64 = 1;
 /// Each partition has so many tables, which follow the accounts'.
@@ -30,6 +33,23 @@ fn argument(place: usize, usual: u64) -> u64 {
 fn field(number: u64) -> Vec<u8> {
     let zeros = number.leading_zeros() as usize / 8;
     [&[zeros as u8], &number.to_be_bytes()[zeros..]].concat()
+}
+
+/// Drops the versions that were replaced before this time.
+struct Horizon(Timestamp);
+
+impl CompactionFilter for Horizon {
+    fn drops(&self, space: Space, key: &[u8], _: &[u8]) -> bool {
+        space == Space::History && storage::split_stamp(key).is_some_and(|it| it.1 < self.0)
+    }
+
+    fn history_horizon(&self) -> Timestamp {
+        self.0
+    }
+}
+
+fn time_of(transfer: u64) -> Timestamp {
+    Timestamp((1 << 60) + (transfer << 10))
 }
 
 struct Writer {
@@ -151,13 +171,15 @@ fn main() {
     for first in (0..REPORTS).map(|it| it * count) {
         let before = (written_bytes(), processor_time(), files(folder.path()));
         for number in first..first + count {
-            writer.now = ((1 << 60) + (number << 10)).to_be_bytes();
+            writer.now = time_of(number).0.to_be_bytes();
             writer.transfer(
                 number,
                 accounts,
                 ACCOUNTS + 1 + number / in_a_partition * TABLES,
             );
             if number % TRANSFERS_IN_A_BATCH == 0 {
+                let horizon = Arc::new(Horizon(time_of(number.saturating_sub(RETAINED_TRANSFERS))));
+                (0..SHARDS).for_each(|it| store.sift(GroupId(FIRST_GROUP + it), horizon.clone()));
                 writer.write(&*store);
             }
         }

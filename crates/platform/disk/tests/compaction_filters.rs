@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use base::{GroupId, Timestamp};
+use base::{GroupId, TableId, Timestamp};
 use disk::Folder;
 use futures_lite::future::block_on;
 use storage::{Batch, CompactionFilter, Disk, Space};
@@ -104,6 +104,47 @@ fn a_quiet_store_gives_back_the_room_of_one_groups_garbage() {
     await_shrinking(folder.path(), full / 3);
     assert!(count(&disk, SIFTED) >= KEPT.end);
     assert_eq!(count(&disk, SPARED), ROWS / 5);
+}
+
+struct Dropped(TableId);
+
+impl CompactionFilter for Dropped {
+    fn drops(&self, _: Space, key: &[u8], _: &[u8]) -> bool {
+        key.starts_with(&self.0.0.to_be_bytes())
+    }
+
+    fn purged_tables(&self) -> Vec<TableId> {
+        vec![self.0]
+    }
+}
+
+#[test]
+fn a_dropped_table_goes_though_it_is_too_small_a_part_of_the_store_for_sampling_to_find() {
+    const TABLES: u64 = 256;
+    const TABLE_ROWS: u32 = 400;
+    let folder = TempDir::new().unwrap();
+    let disk = disk::open(&Folder::claim(folder.path()).unwrap(), 256 << 20).unwrap();
+    for table in 0..TABLES {
+        let (mut batch, mut value) = (Batch::default(), [0; 800]);
+        for row in 0..TABLE_ROWS {
+            fastrand::fill(&mut value);
+            batch.put(
+                SIFTED,
+                Space::Latest,
+                &[&table.to_be_bytes(), &row.to_be_bytes()],
+                &[&value],
+            );
+        }
+        disk.store.write(&batch).unwrap();
+    }
+    block_on(disk.store.flush()).unwrap();
+
+    disk.store.sift(SIFTED, Arc::new(Dropped(TableId(101))));
+    let deadline = Instant::now() + TIMEOUT;
+    while count(&disk, SIFTED) != (TABLES as u32 - 1) * TABLE_ROWS {
+        assert!(Instant::now() < deadline);
+        sleep(Duration::from_millis(200));
+    }
 }
 
 #[test]

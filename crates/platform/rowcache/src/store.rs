@@ -234,6 +234,10 @@ impl Store for CachedStore {
         self.with(group, |it| it.sift(compaction_filter));
     }
 
+    fn compaction_filter(&self, group: GroupId) -> Option<Arc<dyn CompactionFilter>> {
+        self.beneath.compaction_filter(group)
+    }
+
     fn freeze(&self, group: GroupId) -> Box<dyn View + Send + Sync> {
         self.beneath.freeze(group)
     }

@@ -29,4 +29,9 @@ pub trait CompactionFilter: Send + Sync {
     fn purges(&self, _table: TableId) -> bool {
         false
     }
+
+    /// The tables that it [purges](Self::purges), so that a store can free their room without a search.
+    fn purged_tables(&self) -> Vec<TableId> {
+        Vec::new()
+    }
 }

@@ -160,6 +160,9 @@ pub trait Store: View {
     /// Replaces the group's compaction filter, until the store is closed.
     fn sift(&self, group: GroupId, compaction_filter: Arc<dyn CompactionFilter>);
 
+    /// The last that the group was [given](Self::sift).
+    fn compaction_filter(&self, group: GroupId) -> Option<Arc<dyn CompactionFilter>>;
+
     /// One group as it is now, whatever is written later. Only a [`CompactionFilter`] can change it.
     fn freeze(&self, group: GroupId) -> Box<dyn View + Send + Sync>;
 

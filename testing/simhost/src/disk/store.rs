@@ -292,6 +292,10 @@ impl Store for Handle {
         }
     }
 
+    fn compaction_filter(&self, group: GroupId) -> Option<Arc<dyn CompactionFilter>> {
+        self.device.compaction_filters.borrow().get(&group).cloned()
+    }
+
     fn freeze(&self, group: GroupId) -> Box<dyn View + Send + Sync> {
         let device = &self.device;
         Box::new(Frozen {

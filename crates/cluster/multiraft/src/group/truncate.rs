@@ -61,19 +61,34 @@ impl Group {
 
     /// The index up to which the log is kept for nobody.
     fn unneeded(&self) -> u64 {
-        let tail_bytes = self.context.settings.log_tail_bytes;
         let Some(leader_state) = &self.leader_state else {
-            let held_by_all = self.retention.held_by_all;
-            return self.log().start_of_tail(tail_bytes).max(held_by_all);
+            return self.unneeded_by(self.retention.held_by_all, 0);
         };
         let followers = leader_state.followers.iter();
         let unneeded = followers.map(|(&peer, follower)| match &follower.shipment {
             Some(shipment) => shipment.position.index,
-            None => {
-                let tail = self.log().start_of_tail(tail_bytes + follower.grace_bytes);
-                tail.max(self.progress(peer).matched)
-            }
+            None => self.unneeded_by(self.progress(peer).matched, follower.grace_bytes),
         });
         unneeded.min().unwrap_or(u64::MAX)
+    }
+
+    /// The same for a member that is known to have the log up to `matched`.
+    ///
+    /// A long tail is kept only while it spares that member a snapshot. A new leader knows nothing of
+    /// one that is away, and takes it to need all that is left.
+    fn unneeded_by(&self, matched: u64, grace_bytes: usize) -> u64 {
+        let (log, context) = (self.log(), &self.context);
+        let settings = &context.settings;
+        let most_bytes = (settings.log_tail_bytes).saturating_mul(settings.max_log_tail_growth);
+        let most_entries = settings.max_kept_entries / context.group_count.get().max(1);
+        let needs_from = matched.max(log.base().index);
+        let is_worth_keeping = (matched == 0 || matched >= log.base().index)
+            && log.bytes_after(needs_from)
+                <= most_bytes.min(context.commons.allowed_log_tail_bytes())
+            && log.last().saturating_sub(needs_from) <= most_entries as u64;
+        match is_worth_keeping {
+            true => matched,
+            false => (log.start_of_tail(settings.log_tail_bytes + grace_bytes)).max(matched),
+        }
     }
 }

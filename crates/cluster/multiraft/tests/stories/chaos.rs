@@ -136,6 +136,8 @@ fn draw_settings(random: &Random) -> Settings {
         cache_bytes: draw(|s| s.cache_bytes),
         flush_every_bytes: draw(|s| s.flush_every_bytes),
         log_tail_bytes: draw(|s| s.log_tail_bytes),
+        max_log_tail_growth: tiny().max_log_tail_growth,
+        max_kept_entries: tiny().max_kept_entries,
         snapshot_chunk_bytes: draw(|s| s.snapshot_chunk_bytes),
         copy_bytes_per_second: random.pick(&[200_000, large.copy_bytes_per_second]),
         demote_after: random.pick(&[

@@ -73,6 +73,8 @@ pub fn tiny() -> Settings {
         cache_bytes: 500,
         flush_every_bytes: 1000,
         log_tail_bytes: 1500,
+        max_log_tail_growth: 32,
+        max_kept_entries: 1000,
         snapshot_chunk_bytes: 400,
         copy_bytes_per_second: 1 << 20,
     }

@@ -28,6 +28,32 @@ fn a_dead_follower_does_not_make_the_log_grow() {
 }
 
 #[test]
+fn a_long_log_is_kept_for_a_follower_that_is_away_but_only_while_it_fits_the_room() {
+    let settings = Settings {
+        max_log_tail_growth: 1000,
+        ..tiny()
+    };
+    tell(&settings, async |cluster| {
+        let allow = |bytes| NODES.map(|it| cluster.replicas(it).commons().allow_log_tails(bytes));
+        allow(1 << 20);
+        cluster.isolate(C);
+        cluster.commit_among(&[A], 200).await;
+        cluster.sim.sleep(A_LONG_TIME).await;
+        assert!(cluster.log_length(A) >= 200 && cluster.log_length(B) >= 200);
+        cluster.settle().await;
+        assert_eq!(cluster.window(C, 0).borrow().loads, 1);
+
+        cluster.isolate(C);
+        cluster.commit_among(&[A], 200).await;
+        allow(5000);
+        let are_short = || cluster.log_length(A) < 50 && cluster.log_length(B) < 50;
+        cluster.sim.wait_until(are_short).await;
+        cluster.settle().await;
+        assert_eq!(cluster.window(C, 0).borrow().loads, 2);
+    });
+}
+
+#[test]
 fn a_follower_within_the_tail_catches_up_from_the_log() {
     let settings = Settings {
         log_tail_bytes: 1 << 20,
@@ -264,6 +290,47 @@ fn a_snapshot_that_is_sent_again_in_fewer_chunks_than_had_arrived_ends() {
         a_compaction_comes_between_two_shipments(cluster, 2000).await;
         cluster.sim.sleep(A_LONG_TIME).await;
         assert_eq!(cluster.status(C).waiting, None);
+    });
+}
+
+/// The keys that have empty values have gone to another group.
+struct SplitOff;
+
+impl CompactionFilter for SplitOff {
+    fn drops(&self, _: Space, _: &[u8], value: &[u8]) -> bool {
+        value.is_empty()
+    }
+
+    fn has_moved(&self, _: Space, key: &[u8]) -> bool {
+        key.starts_with(&[0; 8])
+    }
+}
+
+#[test]
+fn a_snapshot_leaves_out_the_keys_that_have_moved_to_another_group() {
+    tell(&tiny(), async |cluster| {
+        cluster.commit(200).await;
+        cluster.settle().await;
+        let key = |number: u16| [&[0; 8][..], &number.to_be_bytes()].concat();
+        for machine in [A, B].map(|it| &cluster.machines[it]) {
+            let (store, mut batch) = (machine.disk().store, Batch::default());
+            (1..=2000).for_each(|number| batch.put(GROUP, Space::Latest, &[&key(number)], &[]));
+            machine.drive().put_off_compaction();
+            store.write(&batch).unwrap();
+            store.sift(GROUP, Arc::new(SplitOff));
+        }
+        cluster.restart_empty(C);
+        cluster.sim.sleep(A_LONG_TIME).await;
+        assert_eq!(cluster.status(C).waiting, None);
+        let has_any = |node: usize| {
+            let store = cluster.machines[node].drive().inspect();
+            (1..=2000).any(|it| store.get(GROUP, Space::Latest, &key(it)).unwrap().is_some())
+        };
+        assert_eq!(NODES.map(has_any), [true, true, false]);
+        [A, B]
+            .into_iter()
+            .for_each(|it| cluster.machines[it].drive().compact());
+        cluster.settle().await;
     });
 }
 

@@ -91,6 +91,21 @@ fn a_few_more_nodes_take_their_shares_at_modest_cost() {
 }
 
 #[test]
+fn few_rows_are_sent_twice_when_a_node_is_added() {
+    for (nodes, shards) in [(3, 3), (3, 12), (3, 96), (4, 4), (8, 8), (8, 32), (64, 64)] {
+        let mut world = World::on(&Vec::from_iter((0..nodes).map(|it| (0, it))), shards);
+        world.join(1);
+        let cost = world.settle();
+        // A node that leads one shard must split it, and the child may have to move in the next wave.
+        let most = if shards > nodes as usize { 0.0 } else { 0.13 };
+        assert!(
+            cost.sent_again <= most,
+            "{nodes} nodes, {shards} shards: {cost:?}"
+        );
+    }
+}
+
+#[test]
 fn growing_one_node_at_a_time_reuses_small_shards() {
     let (mut world, mut total) = (World::of(3), Cost::default());
     for _ in 3..64 {

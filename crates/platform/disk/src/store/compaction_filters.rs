@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use base::{GroupId, Timestamp};
+use base::{GroupId, TableId, Timestamp};
 use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
 use rocksdb::{CompactionDecision, Options};
 use storage::{CompactionFilter, Space};
@@ -19,6 +19,10 @@ pub struct CompactionFilters(Arc<Mutex<ByGroup>>);
 impl CompactionFilters {
     pub fn set(&self, group: GroupId, filter: Arc<dyn CompactionFilter>) {
         self.by_group().insert(group, filter);
+    }
+
+    pub fn of(&self, group: GroupId) -> Option<Arc<dyn CompactionFilter>> {
+        self.by_group().get(&group).cloned()
     }
 
     pub fn history_horizon(&self, group: GroupId) -> Timestamp {
@@ -62,6 +66,11 @@ impl Filter {
     pub fn has_moved(&self, stored_key: &[u8]) -> bool {
         let filter = self.filter_for(stored_key);
         filter.is_some_and(|(filter, key)| filter.has_moved(self.space, key))
+    }
+
+    pub fn purged_tables(&self) -> impl Iterator<Item = (GroupId, TableId)> {
+        let by_group = self.by_group.iter().filter(|_| self.space == Space::Latest);
+        by_group.flat_map(|(group, it)| it.purged_tables().into_iter().map(|table| (*group, table)))
     }
 
     /// With the key as its group knows it.

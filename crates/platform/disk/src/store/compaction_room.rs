@@ -9,19 +9,20 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use rocksdb::properties;
-use storage::{Medium, Space};
+use storage::{DiskError, Medium, Space};
 
 use super::database::Database;
 use super::key::Family;
 use super::layout::Layout;
 use super::medium::StoreFolder;
-use super::options::{CONCURRENT_COMPACTIONS, USUAL_COMPACTION_BYTES, USUAL_FILE_BYTES};
+use super::options::{USUAL_COMPACTION_BYTES, USUAL_FILE_BYTES};
 
 const ROUND_EVERY: Duration = Duration::from_millis(250);
 /// The first level, and the input of a deeper compaction, take at most one part in this many of the free space,
 const SHARES_OF_THE_FREE_SPACE: u64 = 8;
 /// or else this much.
 const MIN_SHARE_BYTES: u64 = 16 << 20;
+const MAX_CUTS_AT_OPENING: usize = 64;
 
 /// The settings that decide how large a compaction can be.
 #[derive(Clone, Copy, PartialEq)]
@@ -33,6 +34,14 @@ pub struct Limits {
 }
 
 impl Limits {
+    /// Those that hold while the disk has plenty of room.
+    pub fn usual(level_bytes: u64) -> Self {
+        Self {
+            level_bytes,
+            compaction_bytes: USUAL_COMPACTION_BYTES,
+        }
+    }
+
     fn within(self, free_bytes: u64) -> Self {
         // A power of two, so that it seldom changes.
         let share_bytes = 1
@@ -60,17 +69,42 @@ impl Limits {
     }
 }
 
+/// Lets a store that was opened with compactions paused begin to compact, once it has no file so wide that its
+/// compaction would not fit in `free_bytes`. Returns the limits that are then in force.
+pub fn start_compacting(
+    database: &Database,
+    usual: Limits,
+    free_bytes: u64,
+) -> Result<Limits, DiskError> {
+    let limits = usual.within(free_bytes);
+    if limits != usual {
+        database.checked(limits.apply(database))?;
+    }
+    // A damaged store is about to be repaired, and a cut that read the damage would fail it.
+    for space in Space::ALL
+        .into_iter()
+        .filter(|_| database.damage.text().is_none())
+    {
+        for _ in 0..MAX_CUTS_AT_OPENING {
+            let fits = claim_bytes(database).is_none_or(|bytes| bytes <= free_bytes);
+            if fits || !database.checked(super::wide_files::cut_one(database, space))? {
+                break;
+            }
+        }
+    }
+    let compacted = Family::all().filter(|it| !matches!(it, Family::Segments));
+    database
+        .pause_compactions(compacted, false)
+        .map(|()| limits)
+}
+
 pub fn go_round(
     folder: &StoreFolder,
-    usual_level_bytes: u64,
+    [usual, mut limits]: [Limits; 2],
     is_open_after: impl Fn(Duration) -> bool,
 ) {
     let (database, mut claim) = (&*folder.database, folder.account.open_claim());
-    let usual = Limits {
-        level_bytes: usual_level_bytes,
-        compaction_bytes: USUAL_COMPACTION_BYTES,
-    };
-    let (mut limits, mut claimed_for) = (usual, None);
+    let mut claimed_for = None;
     while is_open_after(ROUND_EVERY) {
         // A large store has too many files to list needlessly. Any failure is tried again in the next round.
         let versions = Some(
@@ -93,12 +127,16 @@ pub fn go_round(
 }
 
 /// The room that the largest compactions would take, at any level, if as many as can run at once began now.
-pub fn claim_bytes(database: &Database) -> Option<u64> {
+fn claim_bytes(database: &Database) -> Option<u64> {
+    room_for(database.concurrent_compactions, database)
+}
+
+pub fn room_for(compactions: usize, database: &Database) -> Option<u64> {
     let (files, mut sizes) = (database.rocks.live_files().ok()?, Vec::new());
     for space in Space::ALL {
         let base_level = database.property(space, properties::BASE_LEVEL)?;
         sizes.extend(Layout::of(space, &files).compaction_sizes(base_level as usize));
     }
     sizes.sort_unstable_by_key(|bytes| Reverse(*bytes));
-    Some(sizes.iter().take(CONCURRENT_COMPACTIONS).sum())
+    Some(sizes.iter().take(compactions).sum())
 }

@@ -42,6 +42,7 @@ pub struct Database {
     max_compaction_bytes: AtomicU64,
     /// Held while anything is added, so that a key which is found absent stays so until its marker is written.
     adding: Mutex<()>,
+    pub concurrent_compactions: usize,
     only_cached: ReadOptions,
     flushes_stalled: Mutex<Duration>,
 }
@@ -57,6 +58,7 @@ impl Database {
         let mut only_cached = ReadOptions::default();
         only_cached.set_read_tier(ReadTier::BlockCache);
         let database = Self {
+            concurrent_compactions: tuning.concurrent_compactions,
             only_cached,
             flushes_stalled: Mutex::default(),
             path: path.to_owned(),
@@ -133,6 +135,16 @@ impl Database {
         options.disable_wal(true);
         self.rocks.delete_cf_opt(family, &key, &options)?;
         Ok(key)
+    }
+
+    pub fn pause_compactions(
+        &self,
+        families: impl IntoIterator<Item = Family>,
+        is_paused: bool,
+    ) -> Result<(), DiskError> {
+        let setting = [("disable_auto_compactions", &*is_paused.to_string())];
+        (families.into_iter())
+            .try_for_each(|it| self.checked(self.rocks.set_options_cf(self.family(it), &setting)))
     }
 
     pub fn max_compaction_bytes(&self) -> u64 {

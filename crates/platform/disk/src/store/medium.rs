@@ -38,12 +38,7 @@ pub fn set_aside(store: &Path) -> io::Result<()> {
 
 impl StoreFolder {
     fn pause_compaction(&self, is_paused: bool) -> Result<(), DiskError> {
-        let setting = [("disable_auto_compactions", &*is_paused.to_string())];
-        Space::REPLICATED.into_iter().try_for_each(|space| {
-            let family = self.database.family(Family::Space(space));
-            self.database
-                .checked(self.database.rocks.set_options_cf(family, &setting))
-        })
+        (self.database).pause_compactions(Space::REPLICATED.map(Family::Space), is_paused)
     }
 
     fn damaged_file(&self) -> Option<LiveFile> {

@@ -49,6 +49,7 @@ use storage::{
 };
 
 use self::backlog::{Backlog, Layers, Recent, SharedRecent};
+use self::compaction_room::Limits;
 use self::database::Database;
 use self::frozen::Frozen;
 use self::intake::Intake;
@@ -82,12 +83,25 @@ struct Shared {
 
 impl RocksStore {
     pub fn open(path: &Path, memory_bytes: usize, log: Barrier) -> Result<Self, DiskError> {
-        let (tuning, failed) = (Tuning::new(memory_bytes), |error| failure(path, error));
+        let (tuning, failed) = (Tuning::new(memory_bytes).fit_to_machine(path), |error| {
+            failure(path, error)
+        });
         let (database, flush_bytes) =
             (Arc::new(Database::open(path, &tuning)?), tuning.flush_bytes);
-        let level_bytes = tuning.first_level_bytes();
+        let (usual, is_tight) = (Limits::usual(tuning.first_level_bytes()), tuning.is_tight);
         let intake = Intake::open(path, database.clone(), tuning)?;
         let backlog = Arc::new(Backlog::new(flush_bytes, intake.manifest.groups.clone()));
+        let folder = StoreFolder {
+            database: database.clone(),
+            backlog: backlog.clone(),
+            account: Account::default(),
+        };
+        let free_bytes =
+            storage::Medium::space_once_flushed(&folder).map_or(u64::MAX, |it| it.free_bytes);
+        let limits = match is_tight {
+            true => compaction_room::start_compacting(&database, usual, free_bytes)?,
+            false => usual,
+        };
         let (sifted, scrubbed, reaper) =
             (database.clone(), database.clone(), intake.reaper.clone());
         let sifter = Patrol::start("sifter", move |pause| {
@@ -96,14 +110,9 @@ impl RocksStore {
         let scrubber = Patrol::start("scrubber", move |pause| {
             scrubber::go_round(&scrubbed, pause)
         });
-        let folder = StoreFolder {
-            database: database.clone(),
-            backlog: backlog.clone(),
-            account: Account::default(),
-        };
         let sized = folder.clone();
         let sizer = Patrol::start("compaction-room", move |pause| {
-            compaction_room::go_round(&sized, level_bytes, pause)
+            compaction_room::go_round(&sized, [usual, limits], pause)
         });
         Ok(Self::new(Arc::new(Shared {
             _patrols: [
@@ -268,6 +277,10 @@ impl Store for RocksStore {
 
     fn sift(&self, group: GroupId, compaction_filter: Arc<dyn CompactionFilter>) {
         (self.shared.database.compaction_filters).set(group, compaction_filter);
+    }
+
+    fn compaction_filter(&self, group: GroupId) -> Option<Arc<dyn CompactionFilter>> {
+        self.shared.database.compaction_filters.of(group)
     }
 
     fn freeze(&self, group: GroupId) -> Box<dyn View + Send + Sync> {

@@ -4,6 +4,10 @@
 //! which also holds indexes and filters. Those are cut into blocks too, so that only the few of the
 //! freshest files must stay in memory, however much is stored. Nothing is allocated until it is used.
 
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::{fs, thread};
+
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompressionType,
     DataBlockIndexType, LogLevel, Options,
@@ -16,9 +20,11 @@ use super::key::Family;
 const MAX_FLUSH_BYTES: usize = 256 << 20;
 /// Less of a group's history is not worth a file of its own.
 const MIN_SEGMENT_BYTES: usize = 1 << 20;
-pub const CONCURRENT_COMPACTIONS: usize = 2;
-/// RocksDB keeps one job for flushes of its own.
-const BACKGROUND_JOBS: i32 = CONCURRENT_COMPACTIONS as i32 + 1;
+/// How many compactions may run at once. RocksDB runs more than one only when it is behind.
+const CONCURRENT_COMPACTIONS: RangeInclusive<usize> = 2..=8;
+const PROCESSORS_FOR_A_COMPACTION: usize = 4;
+/// Room is [claimed](super::compaction_room) for each, which a small disk cannot spare.
+const DISK_BYTES_FOR_A_COMPACTION: u64 = 32 << 30;
 /// RocksDB's own choices, which hold while the disk has plenty of room.
 pub const USUAL_FILE_BYTES: u64 = 64 << 20;
 pub const USUAL_COMPACTION_BYTES: u64 = 25 * USUAL_FILE_BYTES;
@@ -28,19 +34,39 @@ const BLOCK_BYTES: usize = 16 << 10;
 const INDEX_BLOCK_BYTES: usize = 32 << 10;
 /// How many fresh files are compacted together. More cost less to compact, and more to read.
 const FILES_IN_A_COMPACTION: i32 = 8;
-/// A store with the largest flushes has a row cache to match, so few reads come to its files.
-const FILES_IN_A_LARGE_COMPACTION: i32 = 24;
+/// The same for the newest versions, whose filters and row cache keep most reads away from the files.
+const ROW_FILES_IN_A_COMPACTION: i32 = 24;
+/// Each level is this many times the one above. With random keys, a byte is rewritten about half as many
+/// times at each level. See journal/written-bytes.md.
+const LEVEL_GROWTH: f64 = 4.0;
 /// The first level holds this many flushes' worth. Fresh files are compacted sooner if they outgrow it.
-const FLUSHES_IN_THE_FIRST_LEVEL: usize = 8;
+const FLUSHES_IN_THE_FIRST_LEVEL: usize = 16;
+const MAX_FIRST_LEVEL_BYTES: usize = 2 << 30;
 const MIN_FIRST_LEVEL_BYTES: usize = 256 << 20;
 /// Files are written out in steps, so that the log's fsync never queues behind a whole one.
 const SYNC_STEP_BYTES: u64 = 1 << 20;
+/// RocksDB writes a warning to its own log for each file that it takes in.
+const MAX_INFO_LOG_BYTES: usize = 8 << 20;
 
 pub struct Tuning {
     cache: Cache,
     /// How much gathers in runs before it is flushed.
     pub flush_bytes: usize,
     pub min_segment_bytes: usize,
+    pub concurrent_compactions: usize,
+    /// Whether the store is larger than the disk's free space, so that some compaction might not fit.
+    /// It is then opened with compactions paused.
+    pub is_tight: bool,
+}
+
+fn concurrent_compactions(processors: usize, disk_bytes: u64) -> usize {
+    let fitting = (disk_bytes / DISK_BYTES_FOR_A_COMPACTION) as usize;
+    (processors / PROCESSORS_FOR_A_COMPACTION)
+        .min(fitting)
+        .clamp(
+            *CONCURRENT_COMPACTIONS.start(),
+            *CONCURRENT_COMPACTIONS.end(),
+        )
 }
 
 impl Tuning {
@@ -50,13 +76,30 @@ impl Tuning {
         Self {
             cache: Cache::new_hyper_clock_cache(memory_bytes - 2 * flush_bytes, any_block_size),
             flush_bytes,
-            min_segment_bytes: MIN_SEGMENT_BYTES.min(flush_bytes / 32),
+            min_segment_bytes: MIN_SEGMENT_BYTES.min(flush_bytes / 128),
+            concurrent_compactions: *CONCURRENT_COMPACTIONS.start(),
+            is_tight: false,
         }
+    }
+
+    /// For this machine, and the disk on which a store's folder is or will be.
+    pub fn fit_to_machine(mut self, path: &Path) -> Self {
+        let disk = path.ancestors().find_map(|it| rustix::fs::statvfs(it).ok());
+        let [disk_bytes, free_bytes] = disk.map_or([0, u64::MAX], |it| {
+            [it.f_blocks, it.f_bavail].map(|blocks| blocks.saturating_mul(it.f_frsize))
+        });
+        let files = fs::read_dir(path).into_iter().flatten();
+        let sizes = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len()));
+        self.is_tight = sizes.sum::<u64>() > free_bytes;
+        let processors = thread::available_parallelism().map_or(1, usize::from);
+        self.concurrent_compactions = concurrent_compactions(processors, disk_bytes);
+        self
     }
 
     /// While the disk has plenty of room.
     pub fn first_level_bytes(&self) -> u64 {
-        (FLUSHES_IN_THE_FIRST_LEVEL * self.flush_bytes).max(MIN_FIRST_LEVEL_BYTES) as u64
+        (FLUSHES_IN_THE_FIRST_LEVEL * self.flush_bytes)
+            .clamp(MIN_FIRST_LEVEL_BYTES, MAX_FIRST_LEVEL_BYTES) as u64
     }
 
     pub fn database(&self) -> Options {
@@ -65,11 +108,14 @@ impl Tuning {
         options.create_missing_column_families(true);
         options.set_paranoid_checks(true);
         options.set_avoid_unnecessary_blocking_io(true);
-        options.set_max_background_jobs(BACKGROUND_JOBS);
+        // RocksDB keeps a quarter of its jobs, and at least one, for flushes of its own.
+        let flushes = 1 + usize::from(self.concurrent_compactions > 6);
+        options.set_max_background_jobs((self.concurrent_compactions + flushes) as i32);
         options.set_max_file_opening_threads(1);
         options.set_bytes_per_sync(SYNC_STEP_BYTES);
         options.set_log_level(LogLevel::Warn);
         options.set_keep_log_file_num(2);
+        options.set_max_log_file_size(MAX_INFO_LOG_BYTES);
         options.set_stats_dump_period_sec(0);
         options
     }
@@ -79,12 +125,12 @@ impl Tuning {
         use DBCompressionType::{None, Snappy};
 
         let mut options = Options::default();
-        options.set_level_zero_file_num_compaction_trigger(match self.flush_bytes {
-            MAX_FLUSH_BYTES if matches!(family, Family::Space(Space::Latest)) => {
-                FILES_IN_A_LARGE_COMPACTION
-            }
+        options.set_level_zero_file_num_compaction_trigger(match family {
+            Family::Space(Space::Latest) => ROW_FILES_IN_A_COMPACTION,
             _ => FILES_IN_A_COMPACTION,
         });
+        options.set_max_bytes_for_level_multiplier(LEVEL_GROWTH);
+        options.set_disable_auto_compactions(self.is_tight);
         options.set_max_bytes_for_level_base(self.first_level_bytes());
         // It is never filled. But a fresh file that is much larger has no filter pinned in memory.
         options.set_write_buffer_size(MAX_FLUSH_BYTES);
@@ -92,8 +138,7 @@ impl Tuning {
         // wasteful, and the scrubber finds damage, so that would only take time and room.
         options.set_periodic_compaction_seconds(0);
         options.set_ttl(0);
-        // The first few gigabytes are rewritten too often to be worth compressing.
-        options.set_compression_per_level(&[None, None, None, Snappy]);
+        options.set_compression_per_level(&[None, Snappy]);
         if let Family::Segments = family {
             options.set_disable_auto_compactions(true);
             // Or a file that is taken in twice would go to level 0, where none can be deleted.
@@ -132,10 +177,17 @@ impl Tuning {
 
 #[cfg(test)]
 mod tests {
-    use std::fs;
-
     use super::super::database::Database;
     use super::*;
+
+    #[test]
+    fn compactions_follow_the_processors_unless_the_disk_is_small() {
+        let machines = [(2, 1 << 40), (16, 1 << 40), (128, 1 << 40), (128, 1 << 30)];
+        assert_eq!(
+            machines.map(|(cores, disk)| concurrent_compactions(cores, disk)),
+            [2, 4, 8, 2]
+        );
+    }
 
     #[test]
     fn no_file_is_rewritten_only_for_its_age() {

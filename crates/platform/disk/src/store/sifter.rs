@@ -3,8 +3,10 @@
 //!
 //! RocksDB compacts only where writes push it to, so a quiet node or a dropped table would keep its
 //! waste for ever. Each round cuts a space into a fixed number of stretches and samples each, so
-//! looking costs the same however large the store is.
+//! looking costs the same however large the store is. A dropped table may be a small part of any
+//! stretch, so it is looked up by name.
 
+use std::iter;
 use std::time::{Duration, Instant};
 
 use rocksdb::perf::{self, PerfContext, PerfMetric, PerfStatsLevel};
@@ -70,7 +72,8 @@ pub fn go_round(database: &Database, reaper: &Reaper, is_open_after: impl Fn(Dur
                     _ => TOLERANCE,
                 },
             };
-            for run in survey.wasteful_runs() {
+            let runs = iter::once_with(|| survey.wasteful_runs()).flatten();
+            for run in survey.dropped_tables().into_iter().chain(runs) {
                 // Compacting one run takes whole files, and so may have done for the next.
                 if is_open_after(Duration::ZERO) && survey.is_wasteful(&run) {
                     survey.compact(&run);
@@ -107,6 +110,25 @@ struct Survey<'a> {
 }
 
 impl Survey<'_> {
+    /// What each group has of each dropped table, in pieces that one compaction may take.
+    fn dropped_tables(&self) -> Vec<Stretch> {
+        let mut pieces = Vec::new();
+        for (group, table) in self.filter.purged_tables() {
+            let name = super::key::Prefix::Space(group, Space::Latest).join(&table.0.to_be_bytes());
+            let [start, end] = [0, u8::MAX].map(|filler| {
+                std::array::from_fn(|place| name.get(place).copied().unwrap_or(filler))
+            });
+            self.cut(
+                self.stretch(start, end),
+                8 * name.len(),
+                MAX_RUN_BYTES,
+                &mut pieces,
+            );
+        }
+        pieces.retain(|it| it.bytes >= MIN_STRETCH_BYTES);
+        pieces
+    }
+
     /// The wasteful stretches, with neighbours joined.
     fn wasteful_runs(&self) -> Vec<Stretch> {
         let whole = self.stretch([0; _], [u8::MAX; _]);

@@ -68,7 +68,7 @@ mod tests {
     use storage::{Batch, Store, View};
 
     use super::super::RocksStore;
-    use super::super::compaction_room::{Limits, claim_bytes};
+    use super::super::compaction_room::{Limits, room_for, start_compacting};
     use super::super::patrol::Patrol;
     use super::*;
 
@@ -135,7 +135,23 @@ mod tests {
         TIGHT.apply(database).unwrap();
         touch_every_group(&store);
         assert_eq!(files_at(5, database), BTreeSet::new());
-        assert!(claim_bytes(database).unwrap() < 4 * MIB);
+        assert!(room_for(2, database).unwrap() < 4 * MIB);
+        assert_no_row_is_lost(&store);
+    }
+
+    #[test]
+    fn a_store_that_is_opened_on_a_tight_disk_cuts_a_wide_file_before_it_compacts() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = loaded_store(&folder);
+        let database = &store.shared.database;
+        touch_every_group(&store);
+        assert!(room_for(2, database).unwrap() > 32 * MIB);
+        let usual = Limits {
+            level_bytes: 32 * MIB,
+            ..TIGHT
+        };
+        start_compacting(database, usual, 20 * MIB).unwrap();
+        assert!(room_for(2, database).unwrap() <= 20 * MIB);
         assert_no_row_is_lost(&store);
     }
 
@@ -151,14 +167,14 @@ mod tests {
         roomy.apply(database).unwrap();
         touch_every_group(&store);
         assert_eq!([0, 5].map(|level| files_at(level, database).len()), [0, 1]);
-        assert!(claim_bytes(database).unwrap() > 32 * MIB);
+        assert!(room_for(2, database).unwrap() > 32 * MIB);
 
         TIGHT.apply(database).unwrap();
         let bottom = files_at(6, database);
         assert!(cut_one(database, SPACE).unwrap());
         assert!(!cut_one(database, SPACE).unwrap());
         assert!(bottom.difference(&files_at(6, database)).count() <= 4);
-        assert!(claim_bytes(database).unwrap() < 14 * MIB);
+        assert!(room_for(2, database).unwrap() < 14 * MIB);
         assert_no_row_is_lost(&store);
     }
 }

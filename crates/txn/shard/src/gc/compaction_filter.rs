@@ -85,6 +85,10 @@ impl CompactionFilter for Garbage {
         self.purging.contains_key(&table)
     }
 
+    fn purged_tables(&self) -> Vec<TableId> {
+        self.purging.keys().copied().collect()
+    }
+
     fn has_moved(&self, space: Space, key: &[u8]) -> bool {
         let slot = versions::slot_of(space, key);
         (self.slots.zip(slot)).is_some_and(|(held, slot)| !held.contains(slot))

@@ -26,6 +26,8 @@ pub struct Cost {
     pub moves: usize,
     /// As a part of one copy of all the data.
     pub copied: f64,
+    /// The part of all rows that a second step has sent, since a node last joined.
+    pub sent_again: f64,
 }
 
 #[derive(Clone)]
@@ -43,6 +45,8 @@ pub struct World {
     pub bytes: f64,
     /// The size of each disk that is known.
     pub disks: BTreeMap<NodeId, f64>,
+    /// The slots of each step that has copied rows since a node last joined.
+    sent: Vec<SlotRange>,
     dice: u64,
 }
 
@@ -66,6 +70,7 @@ impl World {
             threads: 1,
             bytes: BYTES,
             disks: BTreeMap::new(),
+            sent: Vec::new(),
             dice: 1,
         }
     }
@@ -87,6 +92,7 @@ impl World {
     }
 
     fn admit(&mut self, machine: String, zone: String) {
+        self.sent.clear();
         let number = self.map.nodes().len();
         self.make(Change::Admit(Profile {
             name: number.to_string(),
@@ -195,6 +201,15 @@ impl World {
                 other => panic!("the balancer asks for {other:?}"),
             };
             cost.copied += copies as f64 * share(slots, &self.fat);
+            if copies > 0 {
+                let overlaps = self.sent.iter().map(|it| SlotRange {
+                    first: it.first.max(slots.first),
+                    last: it.last.min(slots.last),
+                });
+                let overlaps = overlaps.filter(|it| it.first <= it.last);
+                cost.sent_again += overlaps.map(|it| share(it, &self.fat)).sum::<f64>();
+                self.sent.push(slots);
+            }
             replicas
                 .iter()
                 .for_each(|it| *steps.entry(*it).or_default() += 1);

@@ -19,12 +19,16 @@ def nodes_in(folder: str) -> Iterator[tuple[str, Path]]:
                 yield role[1], process
 
 
+def written_bytes(process: Path) -> int:
+    counts = dict(line.split(": ") for line in (process / "io").read_text().splitlines())
+    return int(counts["write_bytes"])
+
+
 def so_far(folder: str) -> Counter[str]:
     """Microseconds of CPU for each kind of thread, and the bytes written to disk."""
     used: Counter[str] = Counter()
     for role, process in nodes_in(folder):
-        counts = dict(line.split(": ") for line in (process / "io").read_text().splitlines())
-        used[DISK] += int(counts["write_bytes"])
+        used[DISK] += written_bytes(process)
         for thread in process.glob("task/*/stat"):
             with contextlib.suppress(OSError):
                 name, fields = thread.read_text().partition("(")[2].rsplit(")", 1)

@@ -41,10 +41,11 @@ That size is now a 128th. The cost is some 900 small files.
 |---|---|---|
 | the store alone, with the chosen options | 1.75 million | 1.3 |
 | | 3.5 million | 2.2 |
+| | 5.25 million | 2.6 |
 | a replica in `bench/ageing`, with its log | up to 1 million | 2.1 to 3.2 in each minute |
 | a replica of 0.4.1, in the first run | up to 1.2 million | 4.2 to 7.2 |
 
-The machine was so busy that the cluster fell behind, which makes the log's batches larger and cheaper. The log takes about 1.2 KB, so a replica is at the target near 3.5 million transfers, and above it later.
+The machine was so busy that the cluster fell behind, which makes the log's batches larger and cheaper. By the difference, the log takes about 1.2 KB. So a replica is at the target near 3.5 million transfers, and at about 3.8 KB by 5.25 million, where 0.4.1 wrote 6 to 8.
 By arithmetic, each further level adds about 0.4 KB, and a node of 512 MiB has six at a terabyte: some 5 KB in all. A node with 1.5 GiB for its store has a first level eight times as large, and so a level and a half fewer.
 
 ## Compactions at once

@@ -75,6 +75,7 @@ async fn open(nodes: &mut Foreground, cores: usize, seconds: Option<u32>) -> any
     let load = LoadOptions {
         accounts: MAX_ACCOUNTS.min(cores * ACCOUNTS_PER_CORE) as i64,
         replace: false,
+        period_seconds: None,
     };
     quillpay::load(&target, &load, &quillpay::progress_bar("Loading accounts")).await?;
 

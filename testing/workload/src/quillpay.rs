@@ -13,6 +13,7 @@ mod follow;
 mod live;
 mod load;
 mod outbox;
+mod periods;
 mod pool;
 mod posting;
 mod reconcile;

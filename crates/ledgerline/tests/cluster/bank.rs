@@ -26,6 +26,7 @@ impl Bank {
         let options = LoadOptions {
             accounts: ACCOUNTS,
             replace: false,
+            period_seconds: None,
         };
         let bar = ProgressBar::hidden();
         quillpay::load(&target, &options, &bar).await.unwrap();

@@ -42,4 +42,30 @@ async fn the_workload_passes_honest_books_and_fails_doctored_ones() {
     embezzler.batch_execute(theft).await.unwrap();
     assert_eq!(judge("verify")["wrong_answers"]["count"], 1);
     assert_ne!(judge("run --seconds 2 --clients 1")["wrong_audits"], 0);
+
+    assert!(
+        quillpay("load --replace --accounts 1000 --period-seconds 2")
+            .status
+            .success()
+    );
+    assert!(!quillpay("run --seconds 1").status.success());
+    let closed = "SELECT count(*) FROM bank_periods WHERE weighted <> 0";
+    // A run begins by closing the periods that are over.
+    while embezzler
+        .query_one(closed, &[])
+        .await
+        .unwrap()
+        .get::<_, i64>(0)
+        == 0
+    {
+        let report = judge("run --seconds 2 --rate 100 --clients 4 --style ledger,wallet");
+        assert_eq!(report["right"], true, "{report}");
+    }
+    assert_eq!(judge("verify")["right"], true);
+    let swap = "UPDATE accounts SET balance = balance + 2 * id - 15 WHERE id IN (7, 8)";
+    embezzler.batch_execute(swap).await.unwrap();
+    assert_ne!(
+        judge("run --seconds 1 --clients 1 --style ledger")["wrong_audits"],
+        0
+    );
 }

@@ -20,6 +20,15 @@ pub struct Groups {
 }
 
 impl Groups {
+    /// The one group of an aggregation that has no keys.
+    pub(crate) fn only(partials: Vec<Accumulator>) -> Self {
+        let mut groups = Self::default();
+        let place = groups.open(&[], &[]);
+        groups.size_bytes += size_bytes(&partials);
+        groups.partials[place].1 = partials;
+        groups
+    }
+
     /// The place of a group, which starts empty if it is new.
     #[inline]
     pub(crate) fn open(&mut self, key: &[Value], aggregates: &[Aggregate]) -> usize {

@@ -47,6 +47,7 @@ mod sort;
 pub mod statistics;
 pub mod terms;
 pub mod time;
+mod totals;
 mod types;
 mod value;
 mod vintage;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::join::Joined;
 use crate::packed::{Packer, Packing};
 use crate::shortlist::Shortlist;
+use crate::totals::Totals;
 use crate::{Aggregate, ColumnSet, Columns, Expr, Groups, Join, Padding, SortKey, SqlError, Value};
 
 const MAX_UNTRIMMED_BYTES: usize = 1024;
@@ -181,6 +182,8 @@ pub struct Selector<'a> {
     folded: Option<Box<Selection>>,
     fed: usize,
     keeper: Keeper<'a>,
+    /// Takes the keeper's place for as long as it can.
+    totals: Option<Box<Totals>>,
 }
 
 /// Makes the output of the rows that have passed the filter and the joins.
@@ -233,6 +236,7 @@ impl<'a> Selector<'a> {
             selection,
             folded: None,
             fed: 0,
+            totals: Totals::of(selection).map(Box::new),
             keeper: Keeper {
                 parameters,
                 kept: Kept::new(&selection.output, parameters),
@@ -244,7 +248,19 @@ impl<'a> Selector<'a> {
 
     /// Takes the next encoded row. Rows must come in the order of their keys.
     pub fn feed(&mut self, row: &[u8]) -> Result<(), SqlError> {
+        // A row that lacks a summed column is refused here, and padded below.
+        if self.totals.as_mut().is_some_and(|it| it.add(row)) {
+            return Ok(());
+        }
         self.feed_whole(&*self.selection.padding.fill(row)?)
+    }
+
+    #[inline]
+    fn end_totals(&mut self) {
+        if let (Some(totals), Kept::Groups(groups, _)) = (self.totals.take(), &mut self.keeper.kept)
+        {
+            *groups = totals.into_groups();
+        }
     }
 
     /// Likewise for a row that has all its columns, encoded or not.
@@ -252,6 +268,7 @@ impl<'a> Selector<'a> {
         if self.is_satisfied() {
             return Ok(());
         }
+        self.end_totals();
         let (parameters, keeper) = (self.keeper.parameters, &mut self.keeper);
         self.fed += 1;
         if self.fed == Expr::ROWS_WORTH_FOLDING {
@@ -275,6 +292,7 @@ impl<'a> Selector<'a> {
     }
 
     /// Whether no later row could change the answer.
+    #[inline]
     pub fn is_satisfied(&self) -> bool {
         match (&self.selection.output, &self.keeper.kept) {
             (
@@ -289,6 +307,7 @@ impl<'a> Selector<'a> {
     }
 
     /// Roughly the memory held, by which the caller bounds a page.
+    #[inline]
     pub fn size_bytes(&self) -> usize {
         match &self.keeper.packer {
             Some(packer) => packer.size_bytes(),
@@ -297,14 +316,16 @@ impl<'a> Selector<'a> {
     }
 
     /// The answer, if no other selector has any rows of its groups.
-    pub fn finish_alone(self) -> Result<Vec<Vec<Value>>, SqlError> {
+    pub fn finish_alone(mut self) -> Result<Vec<Vec<Value>>, SqlError> {
+        self.end_totals();
         match self.keeper.kept {
             Kept::Rows(rows) => Ok(rows.finish()),
             Kept::Groups(groups, aggregates) => groups.finish_unsorted(aggregates),
         }
     }
 
-    pub fn finish(self) -> Selected {
+    pub fn finish(mut self) -> Selected {
+        self.end_totals();
         match (self.keeper.packer, self.keeper.kept) {
             (Some(packer), _) => Selected::Rows(packer.finish()),
             (None, Kept::Rows(rows)) => Selected::Rows(rows.finish()),

@@ -45,6 +45,7 @@ impl Load {
         let options = LoadOptions {
             accounts: self.accounts,
             replace: self.replace,
+            period_seconds: None,
         };
         quillpay::load(target, &options, &quillpay::progress_bar("Loading")).await
     }

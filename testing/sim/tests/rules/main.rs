@@ -11,6 +11,7 @@ mod backups;
 mod blind;
 mod cached_numbers;
 mod changes;
+mod closed_periods;
 mod cold_rows;
 mod commits;
 mod containment;

@@ -2,6 +2,9 @@
 //!
 //! Transfers cancel out, so a snapshot that holds a debit without its credit is off by that
 //! amount. So is one that holds a deposit in one table and not yet in the other.
+//!
+//! In a bank with [periods](super::periods), each balance and each entry is also weighted by its account's
+//! number. That shows a transfer which has its entries but has moved no money, or has moved the wrong money.
 
 use super::bank::{Bank, OPENING_BALANCE};
 use crate::connection::Error;
@@ -15,6 +18,8 @@ pub struct Audit {
     pub balances: i64,
     /// Deposits less withdrawals.
     pub cash: i64,
+    /// By how much the weighted balances exceed the weighted entries.
+    pub weighted_excess: i64,
 }
 
 impl Audit {
@@ -29,10 +34,30 @@ impl Audit {
             accounts,
             balances,
             cash,
+            weighted_excess: 0,
+        })
+    }
+
+    pub async fn take_by_periods(connection: &mut TcpConnection) -> Result<Self, Error> {
+        connection.query(BEGIN_SNAPSHOT).await?;
+        let totals = format!(
+            "SELECT count(*), sum(balance), sum(id * (balance - {OPENING_BALANCE})) FROM accounts"
+        );
+        let [accounts, balances, weighted] = connection.query(&totals).await?.integers()?;
+        let [cash, weighted_entries] = super::periods::totals(connection).await?;
+        connection.query("COMMIT").await?;
+        Ok(Self {
+            accounts,
+            balances,
+            cash,
+            weighted_excess: weighted.saturating_sub(weighted_entries),
         })
     }
 
     pub fn check(self, bank: Bank) -> Result<(), String> {
+        if self.weighted_excess != 0 {
+            return Err("some balance is not the sum of its account's entries".into());
+        }
         let expected = (bank.accounts * OPENING_BALANCE).saturating_add(self.cash);
         if (self.accounts, self.balances) == (bank.accounts, expected) {
             return Ok(());
@@ -53,6 +78,7 @@ mod tests {
             accounts,
             balances: 3 * OPENING_BALANCE + change_in_balances,
             cash,
+            weighted_excess: 0,
         };
         audit.check(Bank { id: 1, accounts: 3 })
     }

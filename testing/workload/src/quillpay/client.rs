@@ -99,6 +99,22 @@ impl Client {
         }
     }
 
+    /// A period that cannot be opened or closed now is tried again, and its failure is shown like any other.
+    pub async fn keep_periods(mut self) {
+        while (self
+            .run
+            .schedule
+            .reaches(self.run.schedule.now() + super::periods::KEEP_EVERY))
+        .await
+        {
+            // Closing reads a whole period's entries.
+            _ = self
+                .session
+                .attempt(Duration::from_mins(10), super::periods::keep)
+                .await;
+        }
+    }
+
     fn some_read(&mut self) -> Operation {
         let account = self.run.traffic.account(&mut self.random);
         Operation::Read { account }
@@ -177,7 +193,12 @@ impl Client {
         let mut timeout = self.run.options.timeout() + 2 * self.audit_time;
         while self.may_attempt() {
             let started = Instant::now();
-            match self.session.attempt(timeout, Audit::take).await {
+            let has_periods = self.run.has_periods;
+            let take = async move |connection: &mut _| match has_periods {
+                true => Audit::take_by_periods(connection).await,
+                false => Audit::take(connection).await,
+            };
+            match self.session.attempt(timeout, take).await {
                 Ok(audit) => {
                     self.audit_time = started.elapsed();
                     audit.check(self.run.traffic.bank)?;

@@ -15,7 +15,7 @@ use super::bank::{
     DUPLICATE_TABLE, INDEX, MAX_ACCOUNTS, OPENING_BALANCE, SETUP_TIMEOUT, TABLES, UNDEFINED_TABLE,
     UNIQUE_VIOLATION, already_done,
 };
-use super::{cached_entries, outbox};
+use super::{cached_entries, outbox, periods};
 use crate::Target;
 use crate::connection::Error;
 use crate::random::Random;
@@ -36,6 +36,12 @@ pub struct LoadOptions {
     /// First drop the tables bank, runs, accounts, transfers, cash, entries and bank_*, with all their rows
     #[arg(long)]
     pub replace: bool,
+    // It keeps an audit of the entries as cheap after a month as after a minute. It is off because only
+    // two styles write entries. Turn it on for a long run. See journal/audits-that-stay-flat.md.
+    /// Partition the entries into periods of so many seconds. A run then closes each period that is over,
+    /// and holds the balances against the periods' totals. It must use the ledger or wallet style
+    #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..))]
+    pub period_seconds: Option<u32>,
 }
 
 /// Loads a new bank. `progress` counts accounts.
@@ -50,6 +56,7 @@ pub async fn load(
         for table in outbox::TABLES
             .into_iter()
             .chain([cached_entries::TABLE])
+            .chain([periods::TABLE])
             .chain(TABLES.map(|it| it.0).into_iter().rev())
         {
             let drop = format!("DROP TABLE {table}");
@@ -58,6 +65,10 @@ pub async fn load(
     }
     expect_no_tables(&mut session).await?;
     for (table, columns) in TABLES {
+        if let ("entries", Some(seconds)) = (table, options.period_seconds) {
+            periods::create(&mut session, seconds).await?;
+            continue;
+        }
         let create = format!("CREATE TABLE {table} ({columns})");
         apply_once(&mut session, &create, DUPLICATE_TABLE).await?;
     }

@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 
 use super::bank::{Bank, claim_run_number};
 use super::client::Client;
+use super::periods;
 use super::pool::Pool;
 use super::schedule::{Schedule, Ticket};
 use super::tally::Tally;
@@ -116,6 +117,7 @@ pub(super) struct Shared {
     pub traffic: Traffic,
     pub schedule: Schedule,
     pool: Pool,
+    pub has_periods: bool,
     observer: Option<Observer>,
     results: Mutex<Results>,
 }
@@ -138,6 +140,13 @@ impl Run {
         let bank = Bank::read(&mut session).await?;
         super::outbox::create(&mut session).await?;
         super::cached_entries::create(&mut session).await?;
+        let has_periods = periods::exist(&mut session).await?;
+        if has_periods {
+            let hint =
+                "this bank is audited by its entries\nhint: use --style ledger or --style wallet";
+            anyhow::ensure!(options.style.writes_entries(), hint);
+            (session.persist(Duration::MAX, periods::keep).await).context("opening a period")?;
+        }
         let traffic = Traffic {
             bank,
             run: claim_run_number(&mut session).await?,
@@ -159,11 +168,14 @@ impl Run {
         let sessions = connecting.join_all().await;
         let prober = Client::connect(target.clone(), 1).await;
 
-        let shared = Arc::new(Shared::new(options, traffic, observer)?);
+        let shared = Arc::new(Shared::new(options, traffic, has_periods, observer)?);
         let client = |session| Client::new(shared.clone(), session);
         let mut clients = JoinSet::new();
         clients.spawn(client(session).audit_regularly());
         clients.spawn(client(prober).probe());
+        if has_periods {
+            clients.spawn(client(Session::new(target, 0, &[])).keep_periods());
+        }
         for (number, session) in sessions {
             clients.spawn_on(client(session).serve_tickets(), threads.of_client(number));
         }
@@ -218,6 +230,7 @@ impl Shared {
     fn new(
         options: RunOptions,
         traffic: Traffic,
+        has_periods: bool,
         observer: Option<Observer>,
     ) -> anyhow::Result<Self> {
         let (now, unix_now) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?);
@@ -236,6 +249,7 @@ impl Shared {
             results: Mutex::new(Results { tally, record }),
             options,
             traffic,
+            has_periods,
             observer,
         };
         shared.close_window();

@@ -66,6 +66,11 @@ impl Mix {
         }
     }
 
+    /// Whether every one of its transfers writes entries.
+    pub(super) fn writes_entries(self) -> bool {
+        self.bits & !Self::of(&[Style::Ledger, Style::Wallet]).bits == 0
+    }
+
     /// The style of a run's posting with this sequence number.
     pub(super) fn style(self, sequence: usize) -> Style {
         let styles = Style::value_variants().iter().copied();

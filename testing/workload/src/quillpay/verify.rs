@@ -92,7 +92,8 @@ async fn reconcile(
     stream(connection, "cash (id, account, amount)", progress, cash).await?;
 
     let cached = format!("{} (transfer, account, amount)", cached_entries::TABLE);
-    let tables = ["entries (transfer, account, amount)"].into_iter();
+    let tables =
+        ["(SELECT transfer, account, amount FROM entries WHERE transfer IS NOT NULL)"].into_iter();
     for entries in tables.chain(has_cached_entries.then_some(&*cached)) {
         let entry =
             |[transfer, account, amount]: [i64; 3]| reconciler.entry(transfer, account, amount);

@@ -120,6 +120,19 @@ impl Accumulator {
         )
     }
 
+    pub(crate) fn of_count(rows: u64) -> Self {
+        Self(State::Count(rows))
+    }
+
+    /// For a sum or an average of `count` values, whose integers and other values add up to these.
+    pub(crate) fn of_sum(count: u64, integers: i128, others: Option<Value>) -> Self {
+        Self(State::Sum(Sum {
+            count,
+            integers,
+            others,
+        }))
+    }
+
     /// Counts `row` in, if it passes the aggregate's filter.
     #[inline]
     pub fn feed<R: Columns + ?Sized>(

@@ -145,6 +145,16 @@ impl Numeric {
         bytes
     }
 
+    /// The coefficient and the scale that [`Self::from_bytes`] would read, if it is finite and that short.
+    #[inline]
+    pub(crate) fn short_from_bytes(bytes: &[u8]) -> Option<(i64, u16)> {
+        let (coefficient, scale) = bytes.split_last_chunk()?;
+        let ((top, rest), scale) = (coefficient.split_last()?, u16::from_le_bytes(*scale));
+        let join = |high: i64, low: &u8| high << 8 | i64::from(*low);
+        (rest.len() < size_of::<i64>() && i32::from(scale) <= MAX_SCALE)
+            .then(|| (rest.iter().rfold(top.cast_signed().into(), join), scale))
+    }
+
     pub(crate) fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (coefficient, scale) = bytes.split_last_chunk()?;
         if coefficient.len() > MAX_DIGITS {

@@ -73,6 +73,36 @@ impl Columns for [u8] {
     }
 }
 
+/// A value that can be summed in machine words.
+#[derive(Clone, Copy)]
+pub(crate) enum Addend {
+    Null,
+    Integer(i64),
+    /// A coefficient and a scale.
+    Decimal(i64, u16),
+}
+
+/// `None` if the column has any other value, or cannot be read.
+#[inline]
+pub(crate) fn addend(mut row: &[u8], column: usize) -> Option<Addend> {
+    for _ in 0..column {
+        Field::take(&mut row)?;
+    }
+    let Field { tag, payload } = Field::take(&mut row)?;
+    match tag {
+        0..=WIDEST_INTEGER => Some(Addend::Integer(integer(payload))),
+        NULL => Some(Addend::Null),
+        NUMERIC => Numeric::short_from_bytes(payload).map(|(it, scale)| Addend::Decimal(it, scale)),
+        _ => None,
+    }
+}
+
+#[inline]
+fn integer(payload: &[u8]) -> i64 {
+    let zigzag = (payload.iter().rev()).fold(0, |high, &low| high << 8 | u64::from(low));
+    (zigzag >> 1).cast_signed() ^ -(zigzag & 1).cast_signed()
+}
+
 pub(crate) fn fields(mut row: &[u8]) -> impl Iterator<Item = Result<Field<'_>, SqlError>> {
     std::iter::from_fn(move || {
         (!row.is_empty()).then(|| Field::take(&mut row).ok_or_else(malformed))
@@ -158,13 +188,7 @@ impl<'a> Field<'a> {
     #[inline]
     fn value_within(self, levels: usize) -> Option<Value> {
         match self.tag {
-            0..=WIDEST_INTEGER => {
-                let bytes = self.payload.iter().rev();
-                let zigzag = bytes.fold(0, |high, &low| high << 8 | u64::from(low));
-                Some(Value::Integer(
-                    (zigzag >> 1).cast_signed() ^ -(zigzag & 1).cast_signed(),
-                ))
-            }
+            0..=WIDEST_INTEGER => Some(Value::Integer(integer(self.payload))),
             NULL => Some(Value::Null),
             FALSE | TRUE => Some(Value::Boolean(self.tag == TRUE)),
             NUMERIC => Numeric::from_bytes(self.payload).map(Value::Numeric),
@@ -174,6 +198,7 @@ impl<'a> Field<'a> {
     }
 }
 
+#[inline]
 fn take_varint(bytes: &mut &[u8]) -> Option<usize> {
     let mut varint = 0;
     for shift in (0..usize::BITS).step_by(7) {

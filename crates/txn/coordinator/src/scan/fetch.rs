@@ -63,6 +63,8 @@ pub struct Fetched {
     /// What has been taken out of its wide rows, by their places among all of its rows.
     pub compacted: Vec<(usize, Compacted)>,
     pub rest: Option<Request>,
+    /// Where the span that it was read from starts, if the page was full.
+    pub began: Vec<u8>,
 }
 
 impl Fetched {
@@ -71,6 +73,7 @@ impl Fetched {
             selected,
             compacted: Vec::new(),
             rest,
+            began: Vec::new(),
         }
     }
 
@@ -357,13 +360,17 @@ async fn fetch(
     if !in_doubt.is_empty() {
         selected.push(settle(&shared, &sender, &latest, in_doubt, read_at).await?);
     }
-    let mut rest = None;
+    let (mut rest, mut began) = (None, Vec::new());
     if let PageEnd::FullBefore(key) = end {
+        began.clone_from(&scan.span.start);
         (_, request.verb.span) = scan.span.cut_before(&key, scan.direction);
         request.verb.page_bytes = request.verb.page_bytes.saturating_mul(PAGE_GROWTH);
         rest = Some(request);
     }
-    Ok(Fetched::new(selected, rest))
+    Ok(Fetched {
+        began,
+        ..Fetched::new(selected, rest)
+    })
 }
 
 /// What the selection makes of the rows that a shard could not judge.

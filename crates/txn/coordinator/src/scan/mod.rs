@@ -6,6 +6,7 @@ mod compact;
 mod fetch;
 mod sender;
 mod sorted;
+mod stretches;
 
 use std::sync::Arc;
 
@@ -56,6 +57,8 @@ pub struct Pages {
     ready: Vec<Selected>,
     /// What is left at shards whose pages are still small, until more is asked for.
     put_off: Vec<Request>,
+    /// Where its span ends, if that may be cut into [`stretches`].
+    cuttable_end: Option<Vec<u8>>,
     /// Until the last page has been taken.
     under_way: Option<ReadUnderWay>,
 }
@@ -100,6 +103,7 @@ impl Pages {
             merge,
             ready: Vec::new(),
             put_off: Vec::new(),
+            cuttable_end: (pieces.is_none() && stretches::may_cut(&scan)).then_some(scan.span.end),
             under_way: reader.snapshot.begin_read(),
         }
     }
@@ -124,11 +128,26 @@ impl Pages {
             self.ready = fetched.selected;
             match fetched.rest {
                 Some(rest) if is_small(&rest) => self.put_off.push(rest),
-                Some(rest) => self.fetches.go_on(&rest),
+                Some(rest) => self.go_on(&fetched.began, rest),
                 None => {}
             }
         }
         Ok(self.ready.pop())
+    }
+
+    /// Asks for what follows a page that began at the key `began`.
+    fn go_on(&mut self, began: &[u8], mut rest: Request) {
+        let is_tail = self.cuttable_end.as_ref() == Some(&rest.verb.span.end);
+        if is_tail
+            && self.fetches.count() + 2 <= stretches::MAX_PAGES_AT_ONCE
+            && let Some(key) = stretches::cut(began, &rest.verb.span)
+        {
+            let (stretch, tail) = rest.verb.span.cut_before(&key, Direction::Ascending);
+            rest.verb.span = stretch;
+            self.fetches.go_on(&rest);
+            rest.verb.span = tail;
+        }
+        self.fetches.go_on(&rest);
     }
 
     /// How many pages of an unsorted scan have been asked for and not yet taken.

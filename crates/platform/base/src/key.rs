@@ -5,15 +5,18 @@
 //! where it disturbs no order and anyone can read it without knowing the table's columns.
 
 use std::cmp::Ordering;
-use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+use std::{fmt, iter};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use smallvec::SmallVec;
 
 use crate::TableId;
 
 const TABLE_BYTES: usize = size_of::<u64>();
 const SLOT_BYTES: usize = size_of::<u32>();
+/// Enough for a UUID or two integers, in a key that takes 32 bytes in all.
+const MAX_SHORT_BYTES: usize = 30;
 
 /// A point in the one hash space of all tables: the hash of a row's first primary-key column.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -50,46 +53,88 @@ impl SlotRange {
 }
 
 /// The name of one row.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Key(SmallVec<[u8; 24]>);
+///
+/// A key is copied and compared a dozen times on its way through a commit. A short one takes a few
+/// instructions for either, and a long one is shared.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Key(Stored);
+
+/// The length decides which form a key has, so equal keys have the same one.
+#[derive(Clone, PartialEq, Eq)]
+enum Stored {
+    /// The bytes beyond `length` are zero.
+    Short {
+        length: u8,
+        bytes: [u8; MAX_SHORT_BYTES],
+    },
+    Long(Arc<[u8]>),
+}
 
 impl Key {
+    #[inline]
     pub fn new(table: TableId, primary_key: &[u8], slot: Slot) -> Self {
-        let mut bytes = SmallVec::with_capacity(TABLE_BYTES + primary_key.len() + SLOT_BYTES);
-        bytes.extend_from_slice(&table.0.to_be_bytes());
-        bytes.extend_from_slice(primary_key);
-        bytes.extend_from_slice(&slot.0.to_be_bytes());
-        Self(bytes)
+        Self::filled(TABLE_BYTES + primary_key.len() + SLOT_BYTES, |bytes| {
+            let (start, rest) = bytes.split_at_mut(TABLE_BYTES);
+            let (middle, end) = rest.split_at_mut(primary_key.len());
+            start.copy_from_slice(&table.0.to_be_bytes());
+            middle.copy_from_slice(primary_key);
+            end.copy_from_slice(&slot.0.to_be_bytes());
+        })
     }
 
     /// The inverse of [`Key::as_bytes`], or `None` if `bytes` is too short to be a key.
+    #[inline]
     pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        (bytes.len() >= TABLE_BYTES + SLOT_BYTES).then(|| Self(SmallVec::from_slice(bytes)))
+        (bytes.len() >= TABLE_BYTES + SLOT_BYTES)
+            .then(|| Self::filled(bytes.len(), |to| to.copy_from_slice(bytes)))
     }
 
+    #[inline]
+    fn filled(length: usize, fill: impl FnOnce(&mut [u8])) -> Self {
+        if length <= MAX_SHORT_BYTES {
+            let mut bytes = [0; MAX_SHORT_BYTES];
+            fill(&mut bytes[..length]);
+            let length = length as u8;
+            return Self(Stored::Short { length, bytes });
+        }
+        let mut bytes: Arc<[u8]> = iter::repeat_n(0, length).collect();
+        fill(Arc::get_mut(&mut bytes).expect("it has just been made"));
+        Self(Stored::Long(bytes))
+    }
+
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
-        &self.0
-    }
-
-    /// The memory that it takes beyond its own size. A short key takes none.
-    pub fn heap_bytes(&self) -> usize {
-        match self.0.spilled() {
-            true => self.0.capacity(),
-            false => 0,
+        match &self.0 {
+            Stored::Short { length, bytes } => &bytes[..usize::from(*length)],
+            Stored::Long(bytes) => bytes,
         }
     }
 
+    /// The memory that it takes beyond its own size, if it has no clone. A short key takes none.
+    pub fn heap_bytes(&self) -> usize {
+        match &self.0 {
+            Stored::Short { .. } => 0,
+            Stored::Long(bytes) => 2 * size_of::<usize>() + bytes.len(),
+        }
+    }
+
+    #[inline]
     pub fn table(&self) -> TableId {
-        let bytes = self.0.first_chunk().expect("a key starts with its table");
+        let bytes = self
+            .as_bytes()
+            .first_chunk()
+            .expect("a key starts with its table");
         TableId(u64::from_be_bytes(*bytes))
     }
 
     pub fn primary_key(&self) -> &[u8] {
-        &self.0[TABLE_BYTES..self.0.len() - SLOT_BYTES]
+        let bytes = self.as_bytes();
+        &bytes[TABLE_BYTES..bytes.len() - SLOT_BYTES]
     }
 
+    #[inline]
     pub fn slot(&self) -> Slot {
-        Self::slot_in(&self.0).expect("a key ends with its slot")
+        Self::slot_in(self.as_bytes()).expect("a key ends with its slot")
     }
 
     /// The slot of the key whose bytes these are.
@@ -100,8 +145,30 @@ impl Key {
 }
 
 impl std::borrow::Borrow<[u8]> for Key {
+    #[inline]
     fn borrow(&self) -> &[u8] {
-        &self.0
+        self.as_bytes()
+    }
+}
+
+impl Ord for Key {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.as_bytes().cmp(other.as_bytes())
+    }
+}
+
+impl PartialOrd for Key {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Hash for Key {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.as_bytes().hash(state);
     }
 }
 
@@ -115,7 +182,7 @@ impl fmt::Debug for Key {
 
 impl Serialize for Key {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.0)
+        serializer.serialize_bytes(self.as_bytes())
     }
 }
 
@@ -218,6 +285,23 @@ mod tests {
         let high = Key::new(TableId(7), &[2], Slot(0));
         assert!(low < high);
         assert_eq!((low.table(), low.slot()), (TableId(7), Slot(u32::MAX)));
+    }
+
+    #[test]
+    fn short_and_long_keys_compare_and_hash_as_their_bytes_do() {
+        let lengths = TABLE_BYTES + SLOT_BYTES..2 * MAX_SHORT_BYTES;
+        let all = Vec::from_iter(lengths.flat_map(|length| [vec![0; length], vec![9; length]]));
+        let keys = Vec::from_iter(all.iter().map(|it| Key::from_bytes(it).unwrap()));
+        let set = crate::HashSet::from_iter(keys.iter().cloned());
+        for (key, bytes) in keys.iter().zip(&all) {
+            assert!(set.contains(&bytes[..]));
+            assert_eq!(*key, Key::new(key.table(), key.primary_key(), key.slot()));
+            for (other, its_bytes) in keys.iter().zip(&all) {
+                assert_eq!(key.cmp(other), bytes.cmp(its_bytes));
+                assert_eq!(key == other, bytes == its_bytes);
+            }
+        }
+        assert_eq!(size_of::<Key>(), 32);
     }
 
     #[test]

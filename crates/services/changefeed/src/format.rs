@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use types::{Mutation, SqlError, Value};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
+const USUAL_RECORD_BYTES: usize = 128;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Record {
@@ -139,7 +140,8 @@ impl Record {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = vec![0; LENGTH_BYTES];
+        let mut bytes = Vec::with_capacity(USUAL_RECORD_BYTES);
+        bytes.resize(LENGTH_BYTES, 0);
         codec::encode_into(self, &mut bytes);
         let length = u32::try_from(bytes.len() - LENGTH_BYTES).expect("rows have a limit");
         bytes[..LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());

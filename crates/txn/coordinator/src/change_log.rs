@@ -23,6 +23,8 @@ use protocol::Change;
 const PIECES_TO_A_FRAME: usize = 256;
 /// A shorter piece would gain too little.
 const MIN_COMPRESSED_BYTES: usize = 512;
+/// Room for that of a transfer, so that it does not grow record by record.
+const USUAL_LOG_BYTES: usize = 256;
 /// Ends the name of a piece that is stored as its length and an LZ4 block.
 const COMPRESSED: u8 = 1;
 const NUMBERS_BYTES: usize = size_of::<[u64; 2]>();
@@ -64,6 +66,9 @@ impl Default for ChangeLog {
 
 impl ChangeLog {
     pub fn append(&mut self, record: &[u8]) {
+        if self.unwritten.capacity() == 0 {
+            self.unwritten.reserve(USUAL_LOG_BYTES);
+        }
         self.records += 1;
         self.unwritten.extend_from_slice(record);
     }

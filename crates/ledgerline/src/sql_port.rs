@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use base::Address;
 use host::{Acceptor, Door, Headway, Ticket, Watchdog};
-use node::Headcount;
+use node::{ClientKind, Headcount};
 use pgwire::{Authenticator, Caller, HangUp, Opening, Seats, Service};
 use tls::Credentials;
 use tokio::net::TcpStream;
@@ -20,6 +20,9 @@ use crate::enrolment::Enrolled;
 /// login, of which a delay for earlier failures can take a second.
 const HANDSHAKE_GRACE: Duration = Duration::from_millis(500);
 const LOGIN_GRACE: Duration = Duration::from_millis(1500);
+/// A client sends its startup packet right behind its handshake. One that takes longer than this is
+/// taken for an ordinary client.
+const STARTUP_WAIT: Duration = Duration::from_millis(200);
 
 pub enum SqlPort {
     Insecure(Acceptor),
@@ -40,6 +43,7 @@ pub struct Encrypted {
     address: SocketAddr,
     end_point: Option<Arc<[u8]>>,
     headway: Headway,
+    kind: ClientKind,
 }
 
 impl SqlPort {
@@ -99,13 +103,26 @@ async fn greet(
     }
     let server = credentials.sql_server();
     let end_point = server.end_point.clone();
-    let stream = host::share_out(async move { server.answer(socket).await }).await?;
+    let (stream, kind) = host::share_out(async move {
+        let mut stream = server.answer(socket).await?;
+        let kind = match tokio::time::timeout(STARTUP_WAIT, stream.peek())
+            .await
+            .ok()
+            .transpose()?
+        {
+            Some(opening) if pgwire::asks_for_replication(opening) => ClientKind::Feed,
+            _ => ClientKind::Sql,
+        };
+        Ok((stream, kind))
+    })
+    .await?;
     headway.note_step();
     Ok(Some(Encrypted {
         stream: stream.map_socket(TcpStream::into_std)?,
         address,
         end_point,
         headway,
+        kind,
     }))
 }
 
@@ -120,6 +137,14 @@ fn watch(socket: &net::TcpStream, headcount: Headcount) -> HangUp {
 }
 
 impl Client {
+    /// Nothing has been read of a connection without TLS, so that counts as ordinary.
+    pub fn kind(&self) -> ClientKind {
+        match self {
+            Self::Insecure(_) => ClientKind::Sql,
+            Self::Secure(client, ..) => client.kind,
+        }
+    }
+
     /// Must be called on the thread of `service`.
     pub fn hand_to(self, service: &Service, headcount: Headcount) {
         let served = match self {

@@ -23,6 +23,18 @@ const THREADS_PER_COMMIT_QUEUE: usize = 4;
 /// The same in a wide cluster, where each queue costs every data node a frame in every round.
 const THREADS_PER_WIDE_COMMIT_QUEUE: usize = 8;
 
+/// For so many threads that serve SQL, a coordinator may have one for replication connections.
+const THREADS_PER_FEED_THREAD: usize = 4;
+
+/// Decides which of a coordinator's threads may serve a client.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ClientKind {
+    Sql,
+    /// A replication connection. Decoding a busy cluster's changes takes most of a thread, and among
+    /// hundreds of sessions it would get one slice in each turn.
+    Feed,
+}
+
 /// Deals a coordinator's clients among its threads.
 #[derive(Clone)]
 pub struct Front(Rc<State>);
@@ -34,6 +46,7 @@ struct State {
     shared: Shared,
     service: Service,
     threads: RefCell<Vec<(Mailbox<Service>, Headcount)>>,
+    feed_threads: RefCell<Vec<(Mailbox<Service>, Headcount)>>,
     queues: RefCell<Vec<Mailbox<(Host, CommitQueue)>>>,
 }
 
@@ -89,6 +102,7 @@ impl Front {
             placement,
             shared,
             threads: RefCell::default(),
+            feed_threads: RefCell::default(),
             queues: RefCell::default(),
         }))
     }
@@ -102,17 +116,25 @@ impl Front {
         &self.0.shared.statistics
     }
 
-    /// Has the thread with the fewest clients `serve` one more.
-    pub fn deal(&self, serve: impl FnOnce(&Service, Headcount) + Send + 'static) {
+    /// Has the thread with the fewest clients of this kind `serve` one more.
+    pub fn deal(&self, kind: ClientKind, serve: impl FnOnce(&Service, Headcount) + Send + 'static) {
         let most = usize::from(self.0.shared.settings.threads.get());
         if most == 1 {
             return serve(&self.0.service, Headcount::default());
         }
-        let mut threads = self.0.threads.borrow_mut();
+        let (threads, most) = match kind {
+            ClientKind::Sql => (&self.0.threads, most),
+            ClientKind::Feed => (&self.0.feed_threads, most.div_ceil(THREADS_PER_FEED_THREAD)),
+        };
+        let mut threads = threads.borrow_mut();
         let clients = |(_, headcount): &(_, Headcount)| Arc::strong_count(&headcount.0) - 1;
         if threads.len() < most && threads.iter().all(|it| clients(it) > 0) {
             let (thread, jobs) = mailbox();
-            self.start_thread(threads.len(), jobs);
+            match kind {
+                ClientKind::Sql => self.start_thread("clients", threads.len(), jobs),
+                // It seldom commits anything, so it shares the first thread's commit queue.
+                ClientKind::Feed => self.start_thread("feeds", 0, jobs),
+            }
             threads.push((thread, Headcount::default()));
         }
         let (thread, headcount) = threads
@@ -123,7 +145,7 @@ impl Front {
         thread.tell(|service| serve(service, headcount));
     }
 
-    fn start_thread(&self, number: usize, jobs: Jobs<Service>) {
+    fn start_thread(&self, name: &'static str, number: usize, jobs: Jobs<Service>) {
         let State {
             host,
             placement,
@@ -148,9 +170,9 @@ impl Front {
             queues.push(thread);
         }
         let (shared, map) = parts();
-        queues[queue].tell(|(host, queue)| {
+        queues[queue].tell(move |(host, queue)| {
             let queue = queue.clone();
-            host.start_thread("clients", move |host| {
+            host.start_thread(name, move |host| {
                 let (coordinator, links, placement) = shared.join(&host, &map);
                 coordinator.use_commit_queue(queue);
                 host.spawn(jobs.do_with(shared.service(&host, &links, coordinator, placement)));

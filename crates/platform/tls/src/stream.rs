@@ -79,6 +79,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stream<S> {
         Ok(stream)
     }
 
+    /// Waits for plaintext or for the end, and returns what the next read will begin with.
+    pub async fn peek(&mut self) -> io::Result<&[u8]> {
+        while self.unread.is_empty() && !self.has_ended {
+            poll_fn(|context| self.poll_receive(context, &mut ReadBuf::new(&mut []))).await?;
+        }
+        Ok(&self.unread)
+    }
+
     fn poll_handshake(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         loop {
             ready!(self.poll_send(context))?;

@@ -30,3 +30,4 @@ pub use authentication::{Authenticator, Caller};
 pub use negotiation::{Opening, negotiate};
 pub use service::{Seats, Service, Settings, refusal_for_lack_of_room};
 pub use socket::HangUp;
+pub use startup::asks_for_replication;

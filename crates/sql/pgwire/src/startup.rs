@@ -184,6 +184,18 @@ impl<'a> Login<'a> {
     }
 }
 
+/// Whether `opening` begins with a whole startup packet that asks for a replication connection.
+pub fn asks_for_replication(opening: &[u8]) -> bool {
+    let mut framer = Framer::default();
+    framer.push(opening);
+    let Ok(Some(packet)) = framer.take_packet() else {
+        return false;
+    };
+    let mut fields = Fields(&packet);
+    let login = fields.int32().and_then(|_version| Login::decode(fields));
+    login.is_ok_and(|login| login.replicates)
+}
+
 /// Reads the startup parameter `replication`, which is `database` or a boolean in any of its spellings.
 fn is_logical_replication(mode: &str) -> Result<bool, SqlError> {
     match wire::parse(Type::Boolean, mode) {
@@ -273,6 +285,7 @@ pub fn fuzz(input: &[u8]) {
     let opening = negotiate(&mut stream, &Seats::default()).now_or_never();
     assert!(opening.is_some(), "there is nothing to wait for");
 
+    asks_for_replication(input);
     let mut framer = Framer::default();
     framer.push(input);
     while let Ok(Some(packet)) = framer.take_packet() {

@@ -267,7 +267,7 @@ impl Cluster {
         let (near, far) = self.network.stream(&self.outside, coordinator);
         let far = SendWrapper::new(far);
         coordinator.host().spawn(async move {
-            front.deal(|service, headcount| {
+            front.deal(node::ClientKind::Sql, |service, headcount| {
                 service.serve_watched(far.take(), headcount.beside(|| Box::pin(pending())), None);
             });
         });

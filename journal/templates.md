@@ -42,6 +42,31 @@ Boxing the one large future makes all that enclose it small.
 - That a transaction which ends by a template has left the plain path. Its last Sync still took a step, and that step copied 110 KB.
 - That parsing could be done while reading ahead. That runs on the thread's own stack, with no check of depth, so it only recalls statements that are cached.
 
+## Routines
+
+On a quiet machine with 2,048 clients, `SELECT transfer(..)` cost a client thread 134 µs, and the same work as one statement 52. The profile was flat: five statements, each with its run, context, admission and boxed futures.
+
+| option | verdict |
+|---|---|
+| a template for the whole body | Its path depends on its arguments, so that would be a second interpreter |
+| record the path of the last call, with a guard for each branch | The same, and a cache to invalidate |
+| let the statements follow their templates inside the session's speculation | It leaves the connection's steps and the session's checkpoints, and calls could form no batches |
+| **poll the usual interpreter once, while reading ahead** | Chosen. Each statement follows its own template, and at anything else the call is given up |
+
+A call that is given up must leave nothing behind. So a cursor, `EXECUTE` or a notice that would be shown gives up before it acts, and the role and settings of a `SECURITY DEFINER` function are put back.
+A function that keeps giving up loses its credit, and is then seldom tried. Calls in one pipeline commit as a batch, unless one locks a row that an earlier one uses.
+
+| | `function` | `idempotent` |
+|---|---|---|
+| before: client threads' µs, on a crowded machine with 512 clients | 296 | 106 |
+| after, likewise | 140 | 118 |
+| after: thousands a second, in three turns on 32 cores with 1,024 clients | 53, 64, 62 | 71, 54, 81 |
+| the servers' µs in those turns | 322, 286, 303 | 230, 266, 211 |
+
+The aim was four fifths of `idempotent`'s rate. The turns gave 0.74, 1.18 and 0.76, and the host was noisy in the second, so **it is narrowly missed**.
+The interpreter is now about 4% of the servers' CPU. The function also sends five changes where `idempotent` sends three, since it first locks both accounts `FOR UPDATE`.
+Those locks cannot be left out: they are stronger than an update's own.
+
 ## What is left
 
 - A write that joins or filters the rows of other writes has no template. Nor has a transaction with a named portal, or with a Sync in its middle.

@@ -1,11 +1,14 @@
 //! How many decisions a second the oracle logs, with no shards beside it.
 //!
-//! `cargo run --release -p oracle --example decisions -- FOLDER PORT [SECONDS] [CLIENTS] [KEPT_SECONDS]`
+//! `cargo run --release -p oracle --example decisions -- FOLDER PORT [SECONDS] [CLIENTS] [KEPT_SECONDS] [ROW_BYTES] [BATCH]`
 //!
 //! Three oracles and the clients each have a thread, and talk over loopback from `PORT` on. The oracles
 //! sync real logs in `FOLDER`. Each decision names an epoch and two shards' positions, as a transfer's
 //! does. The watermark trails by `KEPT_SECONDS`. Every second, a line shows the rate, the store and the
 //! memory.
+//!
+//! With `ROW_BYTES`, each decision also carries that much for each of three shards, with no budget, and the
+//! shards report them logged four times a second. Each caller has `BATCH` decisions under way.
 
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
@@ -13,18 +16,19 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use std::{env, fs, thread};
 
-use base::{Address, ClusterId, GroupId, Host, NodeId};
+use base::{Address, ClusterId, GroupId, Host, NodeId, Slot, SlotRange, Timestamp};
+use bytes::Bytes;
 use multiraft::{Founding, GroupSpec, Member, ReplicaSet, Replicas};
-use oracle::{Client, Decision, Outcome, Position, Settings, Ticket, Verdict};
+use oracle::{Carried, Client, Decision, Outcome, Position, Settings, Tenure, Ticket, Verdict};
 use rpc::{Links, Server};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const SECOND: Duration = Duration::from_secs(1);
-/// Each client has this many callers, and each caller this many decisions under way.
+/// Each client has this many callers.
 const CALLERS: usize = 4;
-const BATCH: usize = 4096;
+const SHARDS: u32 = 16;
 
 static COMMITTED: AtomicU64 = AtomicU64::new(0);
 
@@ -37,6 +41,7 @@ fn main() {
     let folder = PathBuf::from(env::args().nth(1).expect("a folder"));
     let (port, seconds, clients, kept) =
         (number(2, 7700), number(3, 20), number(4, 8), number(5, 5));
+    let (rows, batch) = (number(6, 0) as usize, number(7, 4096));
     let members = Vec::from_iter((0..3).map(|place| Member {
         node: NodeId(place + 1),
         address: Address::from(&*format!("127.0.0.1:{}", port + place)),
@@ -51,11 +56,12 @@ fn main() {
         let members = members.clone();
         start("client", async move |host| {
             let oracle = connect(&host, &members);
-            (1..CALLERS).for_each(|_| host.spawn(commit_for_ever(oracle.clone())));
-            commit_for_ever(oracle).await;
+            (1..CALLERS).for_each(|_| host.spawn(commit_for_ever(oracle.clone(), rows, batch)));
+            commit_for_ever(oracle, rows, batch).await;
         });
     }
     host::run(None, async move |host| {
+        host.spawn(report_for_ever(host.clone(), connect(&host, &members)));
         watch(&host, connect(&host, &members), seconds, kept).await
     })
     .unwrap();
@@ -103,21 +109,59 @@ async fn serve(host: Host, folder: &Path, own: Member, members: Vec<Member>) {
         &links,
         &server,
         group,
-        Settings::default(),
+        Settings {
+            carried_bytes_per_second: u64::MAX,
+            max_held_bytes: u64::MAX,
+            ..Settings::default()
+        },
     );
     std::future::pending().await
 }
 
-async fn commit_for_ever(oracle: Client) {
+fn tenure(shard: u32, index: u64) -> Tenure {
+    let (shard, width) = (shard % SHARDS, u32::MAX / SHARDS);
+    Tenure {
+        shard: GroupId(100 + shard),
+        position: Position::new(1, index),
+        slots: SlotRange {
+            first: Slot(shard * width),
+            last: Slot(shard * width + width - 1),
+        },
+    }
+}
+
+async fn report_for_ever(host: Host, oracle: Client) {
+    loop {
+        let now = oracle.now().await.unwrap().timestamp;
+        (0..SHARDS).for_each(|it| drop(oracle.report_logged(tenure(it, 1), now)));
+        host.sleep(SECOND / 4).await;
+    }
+}
+
+async fn commit_for_ever(oracle: Client, row_bytes: usize, batch: u32) {
+    for shard in 0..SHARDS {
+        oracle
+            .take_over(tenure(shard, 1), Timestamp(u64::MAX))
+            .await
+            .unwrap();
+    }
+    let rows = Bytes::from_iter((0..row_bytes).map(|it| (it * it) as u8));
     for index in 1.. {
-        let mut calls = Vec::with_capacity(BATCH);
-        for shard in 0..BATCH as u32 {
+        let mut calls = Vec::with_capacity(batch as usize);
+        for shard in 0..batch {
             let positions =
                 [shard % 8, 8 + shard % 7].map(|it| (GroupId(100 + it), Position::new(1, index)));
+            let carried = (shard..shard + 3)
+                .filter(|_| row_bytes > 0)
+                .map(|it| Carried {
+                    tenure: tenure(it, index),
+                    rows: rows.clone(),
+                });
             let ticket = oracle.ticket().await.unwrap();
             calls.push(oracle.decide(Decision {
                 planned: Some(oracle.likely_catalog()),
                 positions: positions.into_iter().collect(),
+                carried: carried.collect(),
                 ..Decision::new(ticket)
             }));
         }
@@ -128,7 +172,7 @@ async fn commit_for_ever(oracle: Client) {
                 "{verdict:?}"
             );
         }
-        COMMITTED.fetch_add(BATCH as u64, Relaxed);
+        COMMITTED.fetch_add(batch.into(), Relaxed);
     }
 }
 
@@ -155,7 +199,31 @@ async fn watch(host: &Host, oracle: Client, seconds: u32, kept: u32) {
         rates.push(rate);
     }
     let mean = rates.iter().sum::<f64>() / rates.len() as f64;
-    println!("{mean:.2} million decisions a second");
+    println!("{mean:.3} million decisions a second");
+    let decisions = mean * 1e6 * f64::from(seconds);
+    for (name, nanoseconds) in oracles_cpu() {
+        println!(
+            "{name}: {:.2} µs of CPU for each",
+            nanoseconds / 1e3 / decisions
+        );
+    }
+}
+
+/// The time that each thread but the clients' has run, most first, if that is a twentieth of a second.
+fn oracles_cpu() -> Vec<(String, f64)> {
+    let of_thread = |thread: fs::DirEntry| {
+        let read = |file| fs::read_to_string(thread.path().join(file)).ok();
+        let nanoseconds = read("schedstat")?.split(' ').next()?.parse::<f64>().ok()?;
+        Some((read("comm")?.trim().to_owned(), nanoseconds))
+    };
+    let threads = fs::read_dir("/proc/self/task")
+        .into_iter()
+        .flatten()
+        .flatten();
+    let mut threads = Vec::from_iter(threads.filter_map(of_thread));
+    threads.retain(|(name, nanoseconds)| name != "client" && *nanoseconds > 5e7);
+    threads.sort_by(|one, other| other.1.total_cmp(&one.1));
+    threads
 }
 
 fn resident() -> String {

@@ -6,8 +6,8 @@ use rpc::fuzz::Bodies;
 use crate::format::Command;
 use crate::protocol::{
     Ask, AwaitReceipt, ChangeCatalog, Decide, DecideCarrying, DecideSpaced, DrawsOfSequence,
-    LatestDraw, LeapCatalog, ReadCarried, Second, Summarize, Timestamps, UnconfirmedTimestamps,
-    WallClock,
+    IsDiskFilling, LatestDraw, LeapCatalog, ReadCarried, Second, Summarize, Timestamps,
+    UnconfirmedTimestamps, WallClock,
 };
 
 pub const TIMESTAMPS: Bodies = Bodies::request::<Timestamps>();
@@ -15,6 +15,7 @@ pub const LEAP_CATALOG: Bodies = Bodies::request::<LeapCatalog>();
 pub const CHANGE_CATALOG: Bodies = Bodies::request::<ChangeCatalog>();
 pub const UNCONFIRMED_TIMESTAMPS: Bodies = Bodies::request::<UnconfirmedTimestamps>();
 pub const WALL_CLOCK: Bodies = Bodies::request::<WallClock>();
+pub const IS_DISK_FILLING: Bodies = Bodies::request::<IsDiskFilling>();
 pub const SECOND: Bodies = Bodies::request::<Second>();
 pub const LOG_SPACED_DECISIONS: Bodies = Bodies::request::<DecideSpaced>();
 pub const LOG_CARRIED_DECISIONS: Bodies = Bodies::request::<DecideCarrying>();

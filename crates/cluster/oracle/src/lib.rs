@@ -22,6 +22,7 @@
 mod carried;
 mod client;
 mod decision;
+mod disks;
 mod draws;
 mod format;
 pub mod fuzz;

@@ -7,9 +7,10 @@ use std::time::Duration;
 use base::{GroupId, Host, Timestamp, codec};
 use multiraft::{Leadership, Replicas, StateMachine, Witness};
 use rpc::Links;
-use storage::{Batch, DiskError, Floor, Space, Store, View};
+use storage::{Batch, DiskError, Space, Store, View};
 
 use crate::carried::{CarriedStatistics, HeldRows};
+use crate::disks::Disks;
 use crate::draws::Draws;
 use crate::format::{Command, LIMITS_KEY, Limits, PageNumber};
 use crate::lineage::Lineage;
@@ -33,6 +34,7 @@ pub fn forced_recovery_commands(last_used: Timestamp) -> Vec<Vec<u8>> {
 pub struct Applied {
     host: Host,
     store: Rc<dyn Store>,
+    pub disks: Rc<Disks>,
     settings: Settings,
     pages: RefCell<Pages>,
     positions: RefCell<Positions>,
@@ -45,10 +47,11 @@ pub struct Applied {
 }
 
 impl Applied {
-    pub fn new(host: &Host, store: Rc<dyn Store>, settings: Settings) -> Self {
+    pub fn new(host: &Host, store: Rc<dyn Store>, disks: Rc<Disks>, settings: Settings) -> Self {
         Self {
             host: host.clone(),
             store,
+            disks,
             pages: Pages::empty(settings.decision_cache_bytes).into(),
             positions: RefCell::default(),
             draws: RefCell::default(),
@@ -90,10 +93,6 @@ impl Applied {
 
     pub fn settings(&self) -> &Settings {
         &self.settings
-    }
-
-    pub fn is_disk_filling(&self) -> bool {
-        self.store.medium().is_below(Floor::Filling)
     }
 
     pub fn outcome(&self, ticket: Ticket) -> Option<Outcome> {

@@ -42,6 +42,10 @@ pub struct LeapCatalog;
 #[derive(Serialize, Deserialize)]
 pub struct WallClock;
 
+/// Asks another oracle whether its disk is short of room. From cluster version 8.
+#[derive(Serialize, Deserialize)]
+pub struct IsDiskFilling;
+
 /// Consecutive timestamps.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Grant {
@@ -277,6 +281,14 @@ impl Message for Second {
 
 impl Request for Second {
     type Reply = Option<LeadershipConfirmation>;
+}
+
+impl Message for IsDiskFilling {
+    const METHOD: Method = Method::IsDiskFilling;
+}
+
+impl Request for IsDiskFilling {
+    type Reply = bool;
 }
 
 impl Message for WallClock {

@@ -9,13 +9,14 @@ use multiraft::{Deposed, GroupSpec, Replicas};
 use rpc::{Links, Request, Server};
 use storage::Store;
 
+use crate::disks::Disks;
 use crate::lineage::TermId;
 use crate::machine::{Applied, Machine};
 use crate::primary::Primary;
 use crate::protocol::{
     Ask, AwaitReceipt, ChangeCatalog, Decide, DecideCarrying, DecideSpaced, Decided,
-    DrawsOfSequence, LatestDraw, LeapCatalog, ReadCarried, Refusal, Second, Share, Summarize,
-    Timestamps, UnconfirmedTimestamps, WallClock,
+    DrawsOfSequence, IsDiskFilling, LatestDraw, LeapCatalog, ReadCarried, Refusal, Second, Share,
+    Summarize, Timestamps, UnconfirmedTimestamps, WallClock,
 };
 use crate::receipts::Receipts;
 use crate::{CarriedStatistics, Settings};
@@ -30,16 +31,18 @@ pub fn serve(
     group: GroupSpec,
     settings: Settings,
 ) -> Gauge {
+    let disks = Rc::new(Disks::new(host, links, replicas, store.medium()));
     let door = Rc::new(Door {
         replicas: replicas.clone(),
         links: links.clone(),
-        applied: Rc::new(Applied::new(host, store, settings)),
+        applied: Rc::new(Applied::new(host, store, disks.clone(), settings)),
         primary: Rc::default(),
     });
     door.open(server);
     let (standby, clock) = (replicas.clone(), host.clone());
     server.serve(move |Second| ready(standby.confirmation(GroupId::ORACLE)));
     server.on_request(move |WallClock, responder| responder.reply(&clock.wall_clock()));
+    server.on_request(move |IsDiskFilling, responder| responder.reply(&disks.is_own_filling()));
     let receipts = Rc::new(Receipts::default());
     let awaited = receipts.clone();
     server.on_request(move |AwaitReceipt(receipt), responder| awaited.ask(receipt, responder));
@@ -106,6 +109,9 @@ impl Door {
             door.decide_without_rows(it, request).await
         });
         self.admit(server, async |door, it, request| {
+            if door.applied.settings().carried_bytes_per_second > 0 {
+                door.applied.disks.ask_others();
+            }
             door.decide(it, request).await
         });
         self.admit(server, async |door, it, request: ReadCarried| {

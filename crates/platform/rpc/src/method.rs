@@ -86,6 +86,7 @@ pub enum Method {
 
     // Between oracles.
     WallClock = 45,
+    IsDiskFilling = 213,
     ForwardedJoin = 183,
 
     // To the leader of a shard.

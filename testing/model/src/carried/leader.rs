@@ -76,7 +76,9 @@ impl Scenario {
         let may_evict = |it: &mut Holder| {
             it.stage == Stage::Writing || it.is_marked() && self.has(Fault::EvictAMarkUnasked)
         };
-        (self.sweeps || state.txns[txn].has_given_up).then_some(())?;
+        // A split may have left a committed transaction's name, and none of its rows, in one half.
+        let has_committed = state.oracle.committed.commits_of(txn).next().is_some();
+        (self.sweeps || state.txns[txn].has_given_up || has_committed).then_some(())?;
         state.shards[shard].leader.holders[txn]
             .take_if(may_evict)
             .map(drop)

@@ -214,8 +214,14 @@ fn the_oracle_records_the_position_of_each_promise_and_of_each_report_that_drops
 
 #[test]
 fn rows_and_takeovers_outlive_a_failover_a_restart_and_a_refill_and_come_back_in_pages() {
+    // Little of the log is kept, so a restart reads the store, and a refill takes a snapshot.
+    let mut settings = carrying();
+    (
+        settings.replica.flush_every_bytes,
+        settings.replica.log_tail_bytes,
+    ) = (100_000, 100_000);
     tell_with(
-        carrying(),
+        settings,
         &["save-no-takeover", "save-no-carried-rows"],
         async |bank| {
             let oracle = &client(bank);
@@ -276,6 +282,29 @@ fn a_full_oracle_declines_rows_and_nothing_else_until_they_are_logged() {
         client(bank).report_logged(leader, at).await.unwrap();
         timestamp_in(oracle.decide(decision(oracle, &[]).await).await.unwrap());
         assert!(oracle.wants_rows());
+    });
+}
+
+#[test]
+fn no_rows_are_carried_while_the_disk_of_any_oracle_is_filling() {
+    tell_with(carrying(), &[], async |bank| {
+        let (oracle, leader) = (&client(bank), tenure(PARENT, (1, 1), SlotRange::ALL));
+        take_over(oracle, leader).await;
+        let is_carrying = async || {
+            for _ in 0..8 {
+                offer(oracle, leader, b"row").await;
+                bank.sim.sleep(SECOND / 2).await;
+            }
+            let is_accepted = offer(oracle, leader, b"row").await != Verdict::Declined;
+            assert_eq!(oracle.wants_rows(), is_accepted);
+            is_accepted
+        };
+        for member in bank.cluster.oracles.iter() {
+            member.drive().fill_up_to(500 << 20);
+            assert!(!is_carrying().await, "{}", member.name());
+            member.drive().mend();
+            assert!(is_carrying().await, "{}", member.name());
+        }
     });
 }
 

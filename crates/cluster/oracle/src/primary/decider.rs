@@ -45,7 +45,10 @@ impl Decider {
         applied: Rc<Applied>,
         receipts: Rc<Receipts>,
     ) -> Self {
-        let (tenures, is_filling) = (applied.held().tenures().clone(), applied.is_disk_filling());
+        let (tenures, is_filling) = (
+            applied.held().tenures().clone(),
+            applied.disks.is_any_filling(),
+        );
         let carrier = Carrier::new(tenures, applied.settings(), host.now(), is_filling);
         Self {
             carrier: carrier.into(),
@@ -157,7 +160,7 @@ impl Decider {
         loading: &mut Loading,
     ) -> (Vec<Verdict>, Vec<(Ticket, Record)>) {
         let (carrier, held_bytes) = (&mut *self.carrier.borrow_mut(), self.applied.held().bytes());
-        let is_disk_filling = || self.applied.is_disk_filling();
+        let is_disk_filling = || self.applied.disks.is_any_filling();
         (carrier.budget).note_decisions(proposals.len(), self.host.now(), is_disk_filling);
         let statistics = &mut *self.applied.statistics();
         let mut step = Step {

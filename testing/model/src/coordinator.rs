@@ -6,14 +6,16 @@
 //! dead at any step. The oracle may refuse one copy of a request and grant another, as two primaries
 //! can, and it forgets a ticket as soon as no shard has that prepared.
 //!
+//! Or the shards have marked its rows, and the oracle may decline to carry them.
+//!
 //! [`crate::commit`] has what this takes on trust: that prepares and records last, and what readers see.
 //! Most faults here are bugs that are [planted](base::planted) in the machine itself.
 
 use base::{GroupId, ShardId, Slot, SlotRange, Timestamp, TxnId};
 use commit_machine::{
-    Action, Commit, Ending, Event, Finish, Outcome, Premises, Prepared, Promise, Terms,
+    Action, Commit, Ending, Event, Finish, Mark, Outcome, Premises, Prepared, Promise, Terms,
 };
-use oracle::{CatalogEpoch, Decision, Position, Stamp, Ticket, Verdict};
+use oracle::{Carried, CatalogEpoch, Decision, Position, Stamp, Tenure, Ticket, Verdict};
 
 use crate::search::Model;
 
@@ -35,6 +37,8 @@ pub struct Scenario {
     pub retries: bool,
     /// A fault: a shard that has prepared under one ticket promises under any.
     pub promises_for_any_ticket: bool,
+    /// Whether the writer's rows are marked at first.
+    pub is_carried: bool,
     /// How many requests to commit the oracle may refuse.
     pub refusals: u8,
 }
@@ -59,6 +63,7 @@ struct Attempt {
     /// Every request to commit that has been sent.
     decisions: Vec<Decision>,
     has_asked_to_abort: bool,
+    is_declined: bool,
     /// The oracle's first record, which is kept here even once the oracle has forgotten it.
     record: Option<Outcome>,
     is_forgotten: bool,
@@ -80,6 +85,8 @@ enum Awaited {
 enum Stage {
     #[default]
     Writing,
+    /// Under the writer's first ticket.
+    Marked,
     /// Under this attempt's ticket.
     Prepared(usize),
     Ended(Outcome),
@@ -133,6 +140,36 @@ fn prepared(shard: usize) -> Prepared {
     }
 }
 
+fn mark(shard: usize) -> Mark {
+    let Prepared {
+        latest_seen,
+        logged: (group, position),
+        watchers,
+    } = prepared(shard);
+    let tenure = Tenure {
+        shard: group,
+        position,
+        slots: slots(shard..shard + 1),
+    };
+    let rows = vec![shard as u8].into();
+    Mark {
+        latest_seen,
+        carried: Carried { tenure, rows },
+        watchers,
+    }
+}
+
+impl Stage {
+    /// The attempt under whose ticket its rows are in doubt.
+    fn in_doubt(self) -> Option<usize> {
+        match self {
+            Self::Marked => Some(WRITER),
+            Self::Prepared(attempt) => Some(attempt),
+            Self::Writing | Self::Ended(_) => None,
+        }
+    }
+}
+
 impl State {
     fn begin(&mut self, attempt: usize) {
         let mut commit = match attempt {
@@ -155,10 +192,15 @@ impl State {
     }
 
     /// The model's counterpart of the coordinator's driver.
-    fn perform(&mut self, attempt: usize, commit: Commit, action: Action) {
+    fn perform(&mut self, attempt: usize, mut commit: Commit, action: Action) {
         let me = &mut self.attempts[attempt];
         let awaited = match action {
             Action::Wait => Awaited::Promises,
+            Action::Prepare => {
+                (me.is_declined, me.promises) = (true, Default::default());
+                let _wait = commit.await_promises([slots(shards_of(attempt))]);
+                Awaited::Promises
+            }
             Action::Validate(_) => Awaited::Validation,
             Action::Lend => Awaited::Borrowers,
             Action::AskToCommit => {
@@ -191,11 +233,14 @@ impl State {
             return;
         }
         self.attempts[attempt].record = Some(Outcome::Committed(COMMITTED_AT));
-        let is_reported = |it: Prepared| {
-            decision.positions.contains(&it.logged) && decision.above >= it.latest_seen
+        let is_reported = |shard: usize| {
+            let (prepared, carried) = (prepared(shard), mark(shard).carried);
+            let copies = decision.carried.iter().filter(|it| **it == carried).count();
+            let is_logged = decision.positions.contains(&prepared.logged);
+            (copies == 1 || copies == 0 && is_logged) && decision.above >= prepared.latest_seen
         };
         let mut relied_on = shards_of(attempt).chain(has_proxy.then_some(PARENT));
-        if !relied_on.all(|shard| is_reported(prepared(shard))) {
+        if !relied_on.all(is_reported) {
             self.broken = Some("a commit's record lacks what one of its shards promised");
         }
         if has_proxy && self.shards[PARENT] != Stage::Prepared(PROXY) {
@@ -287,12 +332,15 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
     fn promise(&mut self, attempt: usize, shard: usize) {
         let most = if shard == 0 { 2 } else { 1 };
         let is_fit = |prepared| prepared == attempt || self.scenario.promises_for_any_ticket;
-        if matches!(self.state.shards[shard], Stage::Prepared(it) if is_fit(it))
-            && self.state.attempts[attempt].promises[shard] < most
-        {
+        let me = &self.state.attempts[attempt];
+        let promise = match self.state.shards[shard] {
+            Stage::Prepared(it) if is_fit(it) => Promise::Logged(prepared(shard)),
+            Stage::Marked if attempt == WRITER && !me.is_declined => Promise::Carried(mark(shard)),
+            _ => return,
+        };
+        if me.promises[shard] < most {
             self.step(Step::Promise(attempt, shard), |it| {
                 it.attempts[attempt].promises[shard] += 1;
-                let promise = Promise::Logged(prepared(shard));
                 it.feed(attempt, Event::Promised(slots(shard..shard + 1), promise));
             });
         }
@@ -306,7 +354,11 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
         }
         if awaited == Awaited::Verdict && self.state.refusals < self.scenario.refusals {
             let stamp = Stamp::new(COMMITTED_AT, CatalogEpoch(1));
-            for refusal in [Verdict::OtherEpoch(stamp), Verdict::PastDeadline] {
+            let declined = self.scenario.is_carried.then_some(Verdict::Declined);
+            for refusal in [Verdict::OtherEpoch(stamp), Verdict::PastDeadline]
+                .into_iter()
+                .chain(declined)
+            {
                 self.step(Step::Refuse(attempt), |it| {
                     it.refusals += 1;
                     it.feed(attempt, answered(refusal));
@@ -327,7 +379,7 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
                 });
             }
         }
-        if me.has_begun && !state.shards.contains(&Stage::Prepared(attempt)) {
+        if me.has_begun && state.shards.iter().all(|it| it.in_doubt() != Some(attempt)) {
             self.step(Step::Forget(attempt), |it| {
                 it.attempts[attempt].is_forgotten = true
             });
@@ -342,7 +394,7 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
         }
         for (attempt, it) in state.attempts.iter().enumerate() {
             let is_sent = it.has_begun && shards_of(attempt).contains(&shard);
-            if is_sent && !it.is_forgotten && stage == Stage::Writing {
+            if is_sent && !it.is_forgotten && matches!(stage, Stage::Writing | Stage::Marked) {
                 self.step(Step::Prepare(attempt, shard), |it| {
                     it.shards[shard] = Stage::Prepared(attempt)
                 });
@@ -350,16 +402,15 @@ impl<F: FnMut(Step, State)> Stepper<'_, F> {
         }
         // It drops locks that are not prepared. For others it asks for an abort, which may lose.
         self.step(Step::Sweep { shard }, |it| {
-            it.shards[shard] = Stage::Ended(match stage {
-                Stage::Prepared(attempt) => {
-                    *it.attempts[attempt].record.get_or_insert(Outcome::Aborted)
-                }
-                _ => Outcome::Aborted,
+            it.shards[shard] = Stage::Ended(match stage.in_doubt() {
+                Some(attempt) => *it.attempts[attempt].record.get_or_insert(Outcome::Aborted),
+                None => Outcome::Aborted,
             })
         });
-        let is_heeded = |finish: &&Finish| match stage {
-            Stage::Prepared(attempt) => finish.concerns(ticket(attempt)),
-            _ => true,
+        let is_heeded = |finish: &&Finish| {
+            stage
+                .in_doubt()
+                .is_none_or(|it| finish.concerns(ticket(it)))
         };
         for finish in (state.finishes.iter().filter(|it| it.txn == txn(owner))).filter(is_heeded) {
             self.step(Step::Finish { shard }, |it| {
@@ -374,7 +425,11 @@ impl Model for Scenario {
     type Step = Step;
 
     fn initial(&self) -> State {
-        State::default()
+        let mut state = State::default();
+        if self.is_carried {
+            state.shards[shards_of(WRITER)].fill(Stage::Marked);
+        }
+        state
     }
 
     fn steps(&self, state: &State, next: &mut impl FnMut(Step, State)) {
@@ -396,7 +451,7 @@ impl Model for Scenario {
             let is_applied = matches!(stage, Stage::Ended(Outcome::Committed(_)));
             match committed {
                 None if is_applied => return Some("a shard has committed without a record"),
-                Some(attempt) if !is_applied && *stage != Stage::Prepared(attempt) => {
+                Some(attempt) if !is_applied && stage.in_doubt() != Some(attempt) => {
                     return Some("a shard lacks the writes of a commit");
                 }
                 _ => {}
@@ -423,6 +478,7 @@ mod tests {
         has_proxy: false,
         retries: false,
         promises_for_any_ticket: false,
+        is_carried: false,
         refusals: 2,
     };
     const CHILD: Scenario = Scenario {
@@ -439,7 +495,11 @@ mod tests {
         refusals: 1,
         ..PLAIN
     };
-    const SCENARIOS: [Scenario; 4] = [PLAIN, CHILD, REFUSED, RETRIED];
+    const CARRIED: Scenario = Scenario {
+        is_carried: true,
+        ..PLAIN
+    };
+    const SCENARIOS: [Scenario; 5] = [PLAIN, CHILD, REFUSED, RETRIED, CARRIED];
 
     #[test]
     fn the_commit_machine_commits_at_every_shard_or_none_and_misleads_no_client() {
@@ -455,6 +515,7 @@ mod tests {
         for (bug, scenario) in [
             ("roll-back-unknown-outcome", PLAIN),
             ("abort-alone-once-refused", PLAIN),
+            ("abort-alone-once-declined", CARRIED),
             ("decide-without-positions", PLAIN),
             ("decide-after-one-promise", PLAIN),
             ("take-forgotten-for-aborted", PLAIN),

@@ -47,6 +47,9 @@ struct Options {
     /// Run this sideshow beside every seed
     #[arg(long, value_name = "NAME", value_parser = bill)]
     sideshow: Option<Bill>,
+    /// Run only the seeds whose commits are carried, which are the odd ones
+    #[arg(long, conflicts_with = "seed")]
+    carried: bool,
     // It shows whether the checks catch one bug, which is no gain to measure. It is off because it
     // breaks the database on purpose. Turn it on after adding a planted bug. See
     // journal/simulator.md.
@@ -171,9 +174,10 @@ fn search(options: &Options, planted: Option<&'static str>) -> (Search, Findings
         Some(seconds) => (u64::MAX, Duration::from_secs(seconds)),
         None => (options.seeds.unwrap_or(DEFAULT_SEEDS), Duration::MAX),
     };
-    let mut search = Search::of(first..first.saturating_add(count));
+    let span = count.saturating_mul(if options.carried { 2 } else { 1 });
+    let mut search = Search::of(first..first.saturating_add(span));
     (search.planted, search.fault) = (planted, options.fault);
-    search.sideshow = options.sideshow;
+    (search.sideshow, search.only_carried) = (options.sideshow, options.carried);
     search.threads = options.threads.unwrap_or(search.threads).max(1);
     let style = ProgressStyle::with_template("{bar:40} {msg}, {eta} left");
     let bar = ProgressBar::new(options.seconds.unwrap_or(count));

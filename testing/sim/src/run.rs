@@ -59,6 +59,13 @@ pub fn run_seed(sim: &Sim, only: Option<Fault>, bill: Option<Bill>) -> Result<Su
     if let Some(fault) = only {
         scenario.narrow_to(fault, &plot);
     }
+    if scenario::carries(sim.seed()) {
+        let carrying = Random::new(sim.seed().rotate_left(24) ^ 7);
+        scenario::draw_carrying(&carrying, &mut scenario.layout.settings);
+        if only.is_none() {
+            scenario.draw_lost_carriers(&carrying);
+        }
+    }
     // From a source of its own, so that a new sideshow changes no seed that has none.
     let aside = Random::new(!sim.seed());
     let bill = bill
@@ -402,7 +409,12 @@ impl<'a> Trial<'a> {
                 true => self.cluster.check_reclaimed(),
                 false => Ok(()),
             };
-            match self.cluster.check_settled().and_then(|()| reclaimed()) {
+            let settled = || self.cluster.check_settled().and_then(|()| reclaimed());
+            match self
+                .cluster
+                .check_nothing_is_carried()
+                .and_then(|()| settled())
+            {
                 Ok(()) => return Ok(()),
                 Err(why) if self.sim.now() > deadline => {
                     return Err(self.stuck(&format!("does not settle: {why}")));

@@ -62,6 +62,13 @@ impl Scenario {
         }
     }
 
+    /// Many runs whose commits are carried also lose the leaders that have yet to log them.
+    pub fn draw_lost_carriers(&mut self, random: &Random) {
+        if self.faults.targets == Targets::Everything && random.chance(0.4) {
+            self.faults.kinds.push(Fault::LoseCarriers);
+        }
+    }
+
     /// Now and then a run whose shards split has some of those splits started afresh, or called off.
     pub fn draw_broken_splits(&mut self, random: &Random) {
         if self.faults.splitting && random.chance(0.1) {
@@ -129,6 +136,25 @@ impl Scenario {
 /// Now and then a run has an ambush in place of its other faults.
 pub fn draw_ambush(random: &Random) -> Option<Fault> {
     random.chance(0.05).then(|| random.pick(&Fault::AMBUSHES))
+}
+
+/// Whether a seed has the oracle carry commits. Every other one does.
+pub fn carries(seed: u64) -> bool {
+    seed % 2 == 1
+}
+
+/// Small budgets have the oracle decline commits, and long delays leave many of them in no shard's log.
+pub fn draw_carrying(
+    random: &Random,
+    Settings {
+        oracle, replica, ..
+    }: &mut Settings,
+) {
+    let ample = oracle::CARRIED_BYTES_PER_SECOND;
+    oracle.carried_bytes_per_second = random.pick(&[ample, ample, ample, 50_000, 5000]);
+    oracle.max_held_bytes =
+        random.pick(&[oracle.max_held_bytes, oracle.max_held_bytes, 20_000, 2000]);
+    replica.lazy_delay = Duration::from_millis(random.pick(&[0, 5, 5, 30, 300]));
 }
 
 /// Now and then frames are so small that requests are cut into pieces, and whatever is not cut to

@@ -28,6 +28,12 @@ const PAY: &str = "UPDATE accounts SET balance = balance + 5 WHERE id = $1";
 /// The round trips of the transaction with this number.
 type Form = fn(i64) -> Vec<Vec<Request>>;
 
+#[derive(Clone, Copy)]
+enum Commits {
+    Logged,
+    Carried,
+}
+
 /// For each transaction.
 #[derive(Debug)]
 struct Costs {
@@ -66,7 +72,7 @@ async fn run(clients: &mut [Client], form: Form, rounds: std::ops::Range<i64>) {
 }
 
 /// All that a run of so many rounds costs, with its setting up. It is then `idle` for a while.
-fn totals(form: Form, rounds: i64, idle: Duration) -> [f64; 3] {
+fn totals((form, commits): (Form, Commits), rounds: i64, idle: Duration) -> [f64; 3] {
     let (sim, counts) = (Sim::new(0), Cell::default());
     let story = async {
         let mut layout = Layout {
@@ -74,6 +80,9 @@ fn totals(form: Form, rounds: i64, idle: Duration) -> [f64; 3] {
             ..Layout::default()
         };
         layout.settings.sql.templates = engine::Templates::Follow;
+        if let Commits::Carried = commits {
+            layout.settings.oracle.carried_bytes_per_second = u64::MAX;
+        }
         let cluster = Cluster::start(&sim, &layout).await;
         let mut clients = Vec::new();
         for _ in 0..CLIENTS {
@@ -96,9 +105,13 @@ fn totals(form: Form, rounds: i64, idle: Duration) -> [f64; 3] {
 }
 
 fn check(form: Form, bounds: Costs) {
+    check_with(Commits::Logged, form, bounds);
+}
+
+fn check_with(commits: Commits, form: Form, bounds: Costs) {
     let (before, after) = (
-        totals(form, 0, Duration::ZERO),
-        totals(form, ROUNDS, Duration::ZERO),
+        totals((form, commits), 0, Duration::ZERO),
+        totals((form, commits), ROUNDS, Duration::ZERO),
     );
     let [allocations, log_bytes, frames] =
         [0, 1, 2].map(|it| (after[it] - before[it]) / (CLIENTS * ROUNDS) as f64);
@@ -160,6 +173,36 @@ fn a_transfer_that_comes_a_statement_at_a_time() {
 }
 
 #[test]
+fn a_carried_whole_transfer() {
+    check_with(
+        Commits::Carried,
+        |id| vec![transfer(id, (CREDIT, 5000 + id))],
+        Costs {
+            allocations: 150.0,
+            log_bytes: 1140.0,
+            frames: 0.85,
+        },
+    );
+}
+
+#[test]
+fn a_carried_transfer_that_comes_a_statement_at_a_time() {
+    let form: Form = |id| {
+        let statements = transfer(id, (CREDIT, 5000 + id)).into_iter();
+        statements.map(|it| vec![it]).collect()
+    };
+    check_with(
+        Commits::Carried,
+        form,
+        Costs {
+            allocations: 295.0,
+            log_bytes: 1140.0,
+            frames: 2.3,
+        },
+    );
+}
+
+#[test]
 fn a_point_read() {
     let form: Form = |id| {
         vec![vec![Request::new(
@@ -180,7 +223,8 @@ fn a_point_read() {
 #[test]
 fn an_idle_second() {
     let form: Form = |id| vec![transfer(id, (CREDIT, 5000 + id))];
-    let [before, after] = [2, 12].map(|seconds| totals(form, 0, Duration::from_secs(seconds)));
+    let [before, after] =
+        [2, 12].map(|seconds| totals((form, Commits::Logged), 0, Duration::from_secs(seconds)));
     let upkeep = [0, 1, 2].map(|it| (after[it] - before[it]) / 10.0);
     println!("upkeep: {upkeep:?}");
     assert!((0..3).all(|it| upkeep[it] <= MAX_UPKEEP[it]), "{upkeep:?}");

@@ -172,10 +172,15 @@ async fn run(client: &mut Client, requests: &[Request], pace: Pace, protocol: Pr
 }
 
 async fn start(sim: &Sim) -> Cluster {
+    start_carrying(sim, 0).await
+}
+
+async fn start_carrying(sim: &Sim, bytes_per_second: u64) -> Cluster {
     let mut layout = Layout {
         shards: 6,
         ..Layout::default()
     };
+    layout.settings.oracle.carried_bytes_per_second = bytes_per_second;
     // A lease would otherwise lapse between runs, as it never does under load.
     layout.settings.shard.lease = Duration::from_secs(60);
     let cluster = Cluster::start(sim, &layout).await;
@@ -198,9 +203,19 @@ fn hops(statements: &[&str], pace: Pace, protocol: Protocol) -> u32 {
 
 /// The same, if the coordinator has had nothing to do for as long as `pause`.
 fn hops_after(pause: Duration, statements: &[&str], pace: Pace, protocol: Protocol) -> u32 {
+    hops_carrying(0, pause, statements, (pace, protocol))
+}
+
+fn hops_carrying(
+    bytes_per_second: u64,
+    pause: Duration,
+    statements: &[&str],
+    (pace, protocol): (Pace, Protocol),
+) -> u32 {
     let sim = Sim::new(0);
     sim.run(async {
-        let mut client = start(&sim).await.connect(0).await.unwrap();
+        let cluster = start_carrying(&sim, bytes_per_second).await;
+        let mut client = cluster.connect(0).await.unwrap();
         let mut counts = Vec::new();
         for id in 1..=RUNS {
             let requests = statements.iter().map(|it| request(it, [id, 500 + id, id]));
@@ -234,6 +249,24 @@ fn each_form_takes_its_hops_however_a_driver_sends_it() {
             if found != expected {
                 wrong.push(format!("{name}, {protocol:?}: {found}, not {expected}"));
             }
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+/// A whole transaction is spared the shards' round of Raft, and any other its trip to the shards as well.
+#[test]
+fn a_carried_commit_saves_two_hops_or_four() {
+    let mut wrong = Vec::new();
+    for (name, statements, pace, logged) in TABLE.into_iter().filter(|it| it.1 != [READ]) {
+        let expected = match pace {
+            Pace::Whole => logged - 2,
+            Pace::OneAtATime => logged - 4,
+        };
+        let (rate, way) = (oracle::CARRIED_BYTES_PER_SECOND, (pace, Protocol::Prepared));
+        let found = hops_carrying(rate, 20 * HOP, statements, way);
+        if found != expected {
+            wrong.push(format!("{name}: {found}, not {expected}"));
         }
     }
     assert!(wrong.is_empty(), "{wrong:#?}");

@@ -3,8 +3,9 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::time::Duration;
 
-use base::{GroupId, Signal, Term, codec};
+use base::{GroupId, Host, Signal, Term, codec};
 use serde::Serialize;
 
 use crate::agenda::Agenda;
@@ -27,10 +28,17 @@ struct LeadershipState {
     group: GroupId,
     term: Term,
     previous_term: Term,
+    host: Host,
     agenda: Rc<Agenda>,
+    lazy_delay: Duration,
     max_entry_bytes: usize,
     max_command_bytes: usize,
     drafts: RefCell<VecDeque<Draft>>,
+    /// Whether the drafts are to be logged as soon as there is room. Otherwise a timer will see to them.
+    are_drafts_due: Cell<bool>,
+    /// Whether the commands that are being queued may wait for that timer.
+    is_lazy: Cell<bool>,
+    is_timer_set: Cell<bool>,
     /// Where a command is encoded, since its length goes before it.
     scratch: Cell<Vec<u8>>,
     /// Shared by all who have asked for a confirmation since the last round left.
@@ -139,6 +147,22 @@ impl Leadership {
         Appended { state, outcome }
     }
 
+    /// Lets the commands that `work` proposes wait a few milliseconds, so that many share an entry.
+    /// They keep their places in the one queue, and go at once with any later command that is not lazy.
+    pub fn lazily<T>(&self, is_lazy: bool, work: impl FnOnce() -> T) -> T {
+        let before = self.0.is_lazy.replace(is_lazy);
+        let outcome = work();
+        self.0.is_lazy.set(before);
+        outcome
+    }
+
+    /// Has any commands that were proposed [lazily](Self::lazily) logged now.
+    pub fn flush(&self) {
+        if self.has_drafts() && !self.0.are_drafts_due.replace(true) {
+            self.0.agenda.add(self.0.group);
+        }
+    }
+
     /// The last entry that this leader has applied, which is therefore committed.
     pub fn applied(&self) -> Position {
         self.0.applied.get()
@@ -147,26 +171,46 @@ impl Leadership {
     fn queue(&self, command: &[u8]) -> Outcome {
         let fits_a_frame = command.len() <= self.0.max_command_bytes;
         assert!(fits_a_frame, "a command is too long");
-        self.request(|state| {
-            let mut drafts = state.drafts.borrow_mut();
-            let fits = |last: &Draft| last.commands.len() + command.len() <= state.max_entry_bytes;
-            if !drafts.back().is_some_and(fits) {
-                drafts.push_back(Draft::default());
-            }
-            let draft = drafts.back_mut().expect("there is a draft with room");
-            push_bytes(&mut draft.commands, command);
-            draft.outcome.clone()
-        })
+        let state = &self.0;
+        if !self.is_current() {
+            return state.end.clone();
+        }
+        let mut drafts = state.drafts.borrow_mut();
+        let fits = |last: &Draft| last.commands.len() + command.len() <= state.max_entry_bytes;
+        if !drafts.back().is_some_and(fits) {
+            drafts.push_back(Draft::default());
+        }
+        if state.is_lazy.get() && drafts.len() == 1 {
+            self.set_timer();
+        } else {
+            state.are_drafts_due.set(true);
+            state.agenda.add(state.group);
+        }
+        let draft = drafts.back_mut().expect("there is a draft with room");
+        push_bytes(&mut draft.commands, command);
+        draft.outcome.clone()
+    }
+
+    fn set_timer(&self) {
+        if !self.0.is_timer_set.replace(true) {
+            let (leadership, expiry) = (self.clone(), self.0.host.sleep(self.0.lazy_delay));
+            self.0.host.spawn(async move {
+                expiry.await;
+                leadership.0.is_timer_set.set(false);
+                leadership.flush();
+            });
+        }
     }
 
     /// Resolves once a majority has said, after this call, that it knows of no later term. So no
     /// successor had been elected when the call was made. It touches no disk.
     pub fn confirm(&self) -> impl Future<Output = Result<(), Deposed>> + use<> {
-        self.request(|state| {
-            let mut round = state.next_round.borrow_mut();
-            round.get_or_insert_default().clone()
-        })
-        .wait()
+        if !self.is_current() {
+            return self.0.end.clone().wait();
+        }
+        self.0.agenda.add(self.0.group);
+        let mut round = self.0.next_round.borrow_mut();
+        round.get_or_insert_default().clone().wait()
     }
 
     /// Says whether the commands are a long copy, which should not share links with other groups.
@@ -180,14 +224,6 @@ impl Leadership {
             let _deposed = end.wait().await;
         }
     }
-
-    fn request(&self, queue: impl FnOnce(&LeadershipState) -> Outcome) -> Outcome {
-        if !self.is_current() {
-            return self.0.end.clone();
-        }
-        self.0.agenda.add(self.0.group);
-        queue(&self.0)
-    }
 }
 
 /// The driver's side.
@@ -197,10 +233,15 @@ impl Leadership {
             group,
             term,
             previous_term,
+            host: context.host.clone(),
             agenda: context.agenda.clone(),
+            lazy_delay: context.settings.lazy_delay,
             max_entry_bytes: context.settings.max_entry_bytes,
             max_command_bytes: context.host.limits().command_bytes(),
             drafts: RefCell::default(),
+            are_drafts_due: Cell::default(),
+            is_lazy: Cell::default(),
+            is_timer_set: Cell::default(),
             scratch: Cell::default(),
             next_round: RefCell::default(),
             is_copying: Cell::default(),
@@ -228,6 +269,10 @@ impl Leadership {
         !self.0.drafts.borrow().is_empty()
     }
 
+    pub(crate) fn has_due_drafts(&self) -> bool {
+        self.0.are_drafts_due.get()
+    }
+
     pub(crate) fn next_draft_bytes(&self) -> usize {
         (self.0.drafts.borrow().front()).map_or(0, |it| it.commands.len())
     }
@@ -236,8 +281,12 @@ impl Leadership {
         self.0.drafts.borrow().len() > 1
     }
 
+    /// The next draft, if it is due.
     pub(crate) fn take_draft(&self) -> Option<Draft> {
-        self.0.drafts.borrow_mut().pop_front()
+        let mut drafts = self.0.drafts.borrow_mut();
+        let draft = drafts.pop_front_if(|_| self.has_due_drafts())?;
+        self.0.are_drafts_due.set(!drafts.is_empty());
+        Some(draft)
     }
 
     pub(crate) fn take_round(&self) -> Option<Outcome> {
@@ -252,6 +301,7 @@ impl Leadership {
     /// Fails every request that the driver has not taken, and all later ones.
     pub(crate) fn end(&self) {
         self.seal();
+        self.0.are_drafts_due.set(false);
         let drafts = self.0.drafts.take().into_iter().map(|draft| draft.outcome);
         for outcome in drafts.chain(self.take_round()) {
             outcome.settle(Err(Deposed));

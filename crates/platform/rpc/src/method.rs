@@ -102,6 +102,8 @@ pub enum Method {
     Retrace = 149,
     AskToResolve = 161,
     Finish = 126,
+    MarkedWrite = 127,
+    MarkedFused = 128,
 
     // To the oracle nodes.
     LogDecisions = 50,
@@ -163,6 +165,8 @@ impl Method {
             | Self::FinishV7
             | Self::KeepAlive
             | Self::Fused
+            | Self::MarkedWrite
+            | Self::MarkedFused
             | Self::Verify
             | Self::Parcel
             | Self::Inherit
@@ -190,6 +194,8 @@ impl Method {
     pub fn plain(self) -> Self {
         match self {
             Self::LogCarriedDecisions => Self::LogDecisions,
+            Self::MarkedWrite => Self::Write,
+            Self::MarkedFused => Self::Fused,
             other => other,
         }
     }
@@ -231,6 +237,8 @@ impl Method {
         matches!(
             self,
             Self::Fused
+                | Self::MarkedWrite
+                | Self::MarkedFused
                 | Self::Finish
                 | Self::FinishV7
                 | Self::Advance

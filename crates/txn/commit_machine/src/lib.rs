@@ -12,6 +12,10 @@
 //!      |---- Finish(ticket) ---->| stamp and unlock        |
 //! ```
 //!
+//! A shard may instead *mark* the rows in its leader's memory, and send them with its promise. They are
+//! then *carried* in the oracle's record, and the shard logs them after the commit. If the oracle declines
+//! to carry them, the shards prepare after all, under the same ticket.
+//!
 //! Invariants:
 //! - The oracle is asked to commit only once every written slot has a promise. A reader that passed one
 //!   of the rows before that had its snapshot already, so the commit is above it. A later reader meets
@@ -29,5 +33,5 @@ mod machine;
 mod messages;
 mod slots;
 
-pub use machine::{Action, Commit, Doubt, Ending, Event, Loan, Premises, Promise, Terms};
-pub use messages::{Finish, Outcome, Prepared};
+pub use machine::{Action, Commit, Doubt, Ending, Event, Loan, Premises, Terms};
+pub use messages::{Finish, Mark, Outcome, Prepared, Promise};

@@ -9,13 +9,14 @@
 //!     '-- gives up --------------------------------------------------------------------'
 //! ```
 //!
+//! If the oracle declines to carry its rows, it goes from `Deciding` back to `Preparing`.
 //! A proxy goes from `Preparing` to `Lending`, and from there only to `Aborting`.
 
 use base::{SlotRange, Timestamp, TxnId};
 use oracle::{CatalogEpoch, Decision, Position, Reads, Stamp, Ticket, Verdict};
 
 use crate::slots::SlotSet;
-use crate::{Finish, Outcome, Prepared};
+use crate::{Finish, Outcome, Promise};
 
 /// How often a commit is asked for, if the oracle finds its premises out of date each time.
 const MAX_REQUESTS: u8 = 16;
@@ -26,13 +27,6 @@ pub struct Terms {
     pub planned: Option<CatalogEpoch>,
     pub changes_catalog: bool,
     pub gap: u32,
-}
-
-/// A shard's word that the transaction's writes there will commit if the oracle says so.
-#[derive(Clone, Debug)]
-pub enum Promise {
-    /// The writes are in the shard's log.
-    Logged(Prepared),
 }
 
 /// What must still be true at the commit timestamp, which the oracle checks as it stamps.
@@ -64,6 +58,8 @@ pub enum Event {
 pub enum Action {
     /// Wait for more promises.
     Wait,
+    /// Have every shard log the writes, and [await their promises](Commit::await_promises) again.
+    Prepare,
     /// Check the transaction's [`Premises`], and report [`Event::Validated`] or [`Event::GaveUp`].
     Validate(Doubt),
     /// Send the oracle [`Commit::decision`].
@@ -79,7 +75,7 @@ pub enum Action {
 /// Why a transaction's premises must be checked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Doubt {
-    /// Every shard has promised, and the oracle has yet to be asked.
+    /// Every shard has promised, and the oracle has yet to be shown those promises.
     Unasked,
     /// The oracle has refused, since the catalog has changed. The stamp is a snapshot in its new epoch.
     OtherEpoch(Stamp),
@@ -183,6 +179,7 @@ impl Commit {
     pub fn await_promises(&mut self, written: impl IntoIterator<Item = SlotRange>) -> Action {
         assert_eq!(self.phase, Phase::Preparing, "{:?}", self.txn);
         self.unpromised = written.into_iter().collect();
+        self.decision.carried.clear();
         self.count_promises()
     }
 
@@ -229,6 +226,10 @@ impl Commit {
             (Deciding, Event::Answered(Verdict::PastDeadline, _)) => {
                 self.enter(Validating, Action::Validate(Doubt::PastDeadline))
             }
+            (Deciding, Event::Answered(Verdict::Declined, _)) => {
+                base::rare!("txn: the oracle declines to carry a commit's rows");
+                self.enter(Preparing, Action::Prepare)
+            }
             (Deciding | Aborting, Event::Unanswered) => self.end(Ending::Unknown, None),
             (phase, event) => panic!("{:?}: {event:?} while {phase:?}", self.txn),
         }
@@ -267,7 +268,7 @@ impl Commit {
     /// Whether nothing can come of it yet, so that it needs no record to abort.
     pub fn may_abort_alone(&self) -> bool {
         match self.phase {
-            Phase::Preparing => true,
+            Phase::Preparing => self.requests == 0 || base::planted!("abort-alone-once-declined"),
             Phase::Validating => self.requests == 0 || base::planted!("abort-alone-once-refused"),
             Phase::Lending => base::planted!("abort-a-proxy-alone"),
             Phase::Deciding | Phase::Aborting | Phase::Ended(..) => false,
@@ -275,16 +276,23 @@ impl Commit {
     }
 
     fn accept(&mut self, promise: Promise) {
-        let Promise::Logged(Prepared {
-            latest_seen,
-            logged,
-            watchers,
-        }) = promise;
         let decision = &mut self.decision;
+        let (latest_seen, watchers) = match promise {
+            Promise::Logged(prepared) => {
+                if !base::planted!("decide-without-positions") {
+                    decision.positions.push(prepared.logged);
+                }
+                (prepared.latest_seen, prepared.watchers)
+            }
+            Promise::Carried(mark) => {
+                assert!(!self.is_proxy, "{:?}: a proxy's lock is logged", self.txn);
+                let shard = mark.carried.tenure.shard;
+                decision.carried.retain(|it| it.tenure.shard != shard);
+                decision.carried.push(mark.carried);
+                (mark.latest_seen, mark.watchers)
+            }
+        };
         decision.above = decision.above.max(latest_seen);
-        if !base::planted!("decide-without-positions") {
-            decision.positions.push(logged);
-        }
         decision.watchers.extend(watchers);
     }
 

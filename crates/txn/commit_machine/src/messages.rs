@@ -1,8 +1,28 @@
 //! What the machine hears from shards, and what it tells them. These are sent as they are.
 
 use base::{GroupId, Timestamp, TxnId};
-use oracle::{Position, Ticket};
+use oracle::{Carried, Position, Ticket};
 use serde::{Deserialize, Serialize};
+
+/// A shard's word that the transaction's writes there will commit if the oracle says so.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Promise {
+    /// The writes are in the shard's log.
+    Logged(Prepared),
+    /// They are only in its leader's memory, so the oracle's record must carry them.
+    Carried(Mark),
+}
+
+/// What a leader that has marked a transaction's rows needs the oracle to know.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Mark {
+    /// See [`Prepared::latest_seen`].
+    pub latest_seen: Timestamp,
+    /// The rows, and the leader's tenure. The oracle declines them once another leader has taken over.
+    pub carried: Carried,
+    /// See [`Prepared::watchers`].
+    pub watchers: Vec<Ticket>,
+}
 
 /// What a shard that has prepared needs the oracle to know.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -10,16 +10,16 @@ use std::pin::pin;
 
 use base::{SharedCell, Timestamp};
 use commit_machine::{Action, Commit, Doubt, Ending, Event, Premises, Promise, Terms};
-use futures_util::future::{try_join, try_join_all};
+use futures_util::future::try_join;
 use oracle::{CatalogEpoch, Stamp, Ticket, Unavailable};
-use protocol::{Prepare, Reads, WriteBasis};
+use protocol::{Reads, WriteBasis};
 
-use crate::commit_driver::{CommitOwner, KEEP_ALIVE_TIMEOUT, ask_to_commit, drive};
+use crate::commit_driver::{CommitOwner, KEEP_ALIVE_TIMEOUT, ask_to_commit, drive, prepare};
 use crate::coordinator::locked_timeout;
 use crate::error::stale_read;
+use crate::marks::Promises;
 use crate::read_set::table_tombstones_of;
 use crate::refresh::ReadTracker;
-use crate::scatter::tell_all;
 use crate::transaction::Reach;
 use crate::watches::Watches;
 use crate::{Interruption, Isolation, Transaction, TxnError};
@@ -76,7 +76,11 @@ impl Transaction {
         if let Some(locks) = self.company.guards() {
             Box::pin(self.take_up(locks)).await?;
         }
-        let ticket = self.take_ticket().await?;
+        let promises = self.take_promises();
+        let ticket = match &promises {
+            Some(promises) => promises.ticket,
+            None => self.take_ticket().await?,
+        };
         let reads = self.take_reads();
         let terms = Terms {
             planned: (self.reach == Reach::Rows).then(|| self.first_epoch()),
@@ -92,9 +96,10 @@ impl Transaction {
         if base::planted!("decide-beside-the-prepares") && self.reach == Reach::Rows {
             drop(ask_to_commit(&self.shared.oracle, &owner.committing.commit));
         }
-        let action = match reads {
-            None => owner.committing.prepare().await?,
-            Some(reads) => Box::pin(owner.prepare_and_watch(reads)).await?,
+        let action = match (reads, promises) {
+            (None, Some(promises)) => owner.committing.accept(*promises),
+            (None, None) => owner.committing.prepare().await?,
+            (Some(reads), _) => Box::pin(owner.prepare_and_watch(reads)).await?,
         };
         let reason = match drive(&self.shared.oracle, &mut owner, action).await {
             Ending::Committed(at) => return Ok(Some(at)),
@@ -163,20 +168,18 @@ impl<'a> Committing<'a> {
 
     /// Gets a promise from every shard at which it has locks, and returns the action that follows.
     pub async fn prepare(&mut self) -> Result<Action, TxnError> {
+        let txn = self.txn;
+        Ok(prepare(&txn.shared.router, self, txn.progress.iter()).await?)
+    }
+
+    /// The same, given the promises that came with the answers to its writes.
+    fn accept(&mut self, promises: Promises) -> Action {
         let Self { txn, commit } = self;
         let mut action = commit.await_promises(txn.progress.iter().map(|(slots, _)| slots));
-        let prepares = txn.progress.iter().map(|(slots, progress)| {
-            let prepare = Prepare {
-                txn: txn.id,
-                ticket: commit.ticket(),
-                progress,
-            };
-            tell_all(&txn.shared.router, slots, prepare)
-        });
-        for (slots, prepared) in try_join_all(prepares).await?.into_iter().flatten() {
-            action = commit.step(Event::Promised(slots, Promise::Logged(prepared)));
+        for (slots, mark) in promises.into_marks() {
+            action = commit.step(Event::Promised(slots, Promise::Carried(mark)));
         }
-        Ok(action)
+        action
     }
 }
 
@@ -247,6 +250,11 @@ impl<Check: AsyncFn(&Transaction) -> Result<(), E>, E: From<TxnError>> CommitOwn
 {
     fn with_commit<T>(&mut self, work: impl FnOnce(&mut Commit) -> T) -> T {
         self.committing.with_commit(work)
+    }
+
+    async fn prepare_after_all(&mut self) -> Option<Action> {
+        let action = self.committing.prepare().await;
+        action.map_err(|it| self.failure = Some(it.into())).ok()
     }
 
     async fn validate(&mut self, doubt: Doubt) -> Option<Premises> {

@@ -4,7 +4,7 @@
 //!
 //! | kind | gets its promises by | validates |
 //! |---|---|---|
-//! | [a statement at a time](crate::commit) | a `Prepare` to each shard at which it has locks | its plans, and its watches |
+//! | [a statement at a time](crate::commit) | the [answers to its writes](crate::marks), or a `Prepare` to each shard at which it has locks | its plans, and its watches |
 //! | [a write set](crate::blind), alone, in a batch or in a wave | one `Fused` request to each shard | its turn, if it is in a wave |
 //! | a proxy | either | nothing, since it never commits |
 //!
@@ -13,9 +13,12 @@
 use std::time::Duration;
 
 use base::{ClusterVersion, SlotRange};
-use commit_machine::{Action, Commit, Doubt, Ending, Event, Premises};
+use commit_machine::{Action, Commit, Doubt, Ending, Event, Premises, Promise};
+use futures_util::future::try_join_all;
 use oracle::{Unavailable, Verdict};
-use protocol::{Finish, Router};
+use protocol::{Finish, Prepare, Progress, Refusal, Router};
+
+use crate::scatter::tell_all;
 
 /// How long a transaction that awaits the oracle is kept alive. It may be only this coordinator that
 /// cannot reach the oracle, so its shards must then be let ask by themselves, and free its rows.
@@ -24,6 +27,11 @@ pub const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_millis(400);
 /// Whatever keeps a [`Commit`], and knows the transaction behind it.
 pub trait CommitOwner {
     fn with_commit<T>(&mut self, work: impl FnOnce(&mut Commit) -> T) -> T;
+
+    /// Performs [`Action::Prepare`], and returns the action that follows. `None` gives the transaction up.
+    async fn prepare_after_all(&mut self) -> Option<Action> {
+        None
+    }
 
     /// Answers [`Action::Validate`]. `None` gives the transaction up.
     async fn validate(&mut self, _: Doubt) -> Option<Premises> {
@@ -54,6 +62,13 @@ pub async fn drive(
             Action::Validate(doubt) => {
                 (owner.validate(doubt).await).map_or(Event::GaveUp, Event::Validated)
             }
+            Action::Prepare => match Box::pin(owner.prepare_after_all()).await {
+                Some(next) => {
+                    action = next;
+                    continue;
+                }
+                None => Event::GaveUp,
+            },
             Action::AskToCommit => {
                 let answer = owner.with_commit(|commit| ask_to_commit(oracle, commit));
                 owner.await_oracle(answer).await
@@ -68,6 +83,30 @@ pub async fn drive(
         };
         action = owner.with_commit(|commit| commit.step(event));
     }
+}
+
+/// Has the shards of all that is `written` log the writes, and returns the action that follows.
+pub async fn prepare(
+    router: &Router,
+    owner: &mut impl CommitOwner,
+    written: impl Iterator<Item = (SlotRange, Progress)> + Clone,
+) -> Result<Action, Refusal> {
+    let (txn, ticket) = owner.with_commit(|commit| (commit.txn(), commit.ticket()));
+    let slots = written.clone().map(|(slots, _)| slots);
+    let mut action = owner.with_commit(|commit| commit.await_promises(slots));
+    let prepares = written.map(|(slots, progress)| {
+        let prepare = Prepare {
+            txn,
+            ticket,
+            progress,
+        };
+        tell_all(router, slots, prepare)
+    });
+    for (slots, prepared) in try_join_all(prepares).await?.into_iter().flatten() {
+        let promised = Event::Promised(slots, Promise::Logged(prepared));
+        action = owner.with_commit(|commit| commit.step(promised));
+    }
+    Ok(action)
 }
 
 /// Performs [`Action::AskToCommit`] at once, whether or not the future is polled. So the commits of

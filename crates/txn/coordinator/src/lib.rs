@@ -44,6 +44,7 @@ mod inspect;
 mod local_locks;
 mod log_numbers;
 mod logging;
+mod marks;
 mod outwait;
 mod pieces;
 mod predecessor;

@@ -38,7 +38,7 @@ impl ShardProgress {
         }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = (SlotRange, Progress)> {
+    pub fn iter(&self) -> impl Iterator<Item = (SlotRange, Progress)> + Clone {
         self.0.iter().copied()
     }
 

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use oracle::{CatalogEpoch, Stamp};
 use protocol::{
-    Aim, Caller, Change, Finish, KeepAlive, OnConflict, Principals, Refusal, Route, ToShard, Verb,
-    Write, WriteBasis, Written, Wrote,
+    Aim, Caller, Change, Finish, KeepAlive, Mark, MarkedWrite, OnConflict, Principals, Refusal,
+    Route, ToShard, Verb, Write, WriteBasis, Written, Wrote,
 };
 
 use smallvec::SmallVec;
@@ -23,6 +23,7 @@ use crate::change_log::ChangeLog;
 use crate::commit_driver::tell_shards;
 use crate::coordinator::Shared;
 use crate::found::Terms;
+use crate::marks::Marks;
 use crate::pieces::Fate;
 use crate::predecessor::Inheritance;
 use crate::retry_point::RetryPoint;
@@ -96,6 +97,8 @@ pub struct Transaction {
     pub(crate) terms: Terms,
     /// Each range of slots that it has written or locked in, and how many writes that has answered.
     pub(crate) progress: ShardProgress,
+    /// The promises that have come with those answers.
+    pub(crate) marks: Marks,
     /// The slots of the shard that last refused one of its writes.
     pub(crate) refused_at: Option<SlotRange>,
     /// What change feeds are to be told of it.
@@ -143,6 +146,10 @@ impl Transaction {
             plans_in_use: Default::default(),
             terms: Terms::default(),
             progress: ShardProgress::default(),
+            marks: match write_basis {
+                WriteBasis::Blind | WriteBasis::Standing => Marks::Forgone,
+                _ => Marks::Unbegun,
+            },
             refused_at: None,
             log: ChangeLog::default(),
             meter: Meter::default(),
@@ -305,6 +312,7 @@ impl Transaction {
         }
         self.note_sight();
         self.terms = terms;
+        self.review_marks(&changes);
         self.reserve_only_the_unread(&mut changes);
         let to_hold = self.keys_to_hold(&changes);
         for (key, _) in &changes {
@@ -470,18 +478,19 @@ impl Transaction {
         lock_timeout: Option<Duration>,
     ) -> Result<impl Iterator<Item = Vec<Fate>> + use<>, Refusal> {
         let mut writes: Vec<_> = (shares.into_iter())
-            .map(|it| (self.to_write(snapshot, it, lock_timeout), None))
+            .map(|share| {
+                let ticket = self.marks.note_sent(share.0.slots);
+                let write = self.to_write(snapshot, share, lock_timeout);
+                (Outgoing::new(write, ticket), None)
+            })
             .collect();
-        let shards = writes.iter().map(|(write, _)| write.route.shard);
+        let shards = writes.iter().map(|(write, _)| write.route().shard);
         let (_trip, sent) = (self.meter.leave_for(shards), self.shared.host.now());
         let this = &*self;
         let sends = writes.iter_mut().map(|(write, answer)| async move {
-            let wrote = answer.insert(
-                this.send(write)
-                    .await
-                    .map_err(|it| (write.route.slots, it))?,
-            );
-            (this.shared.acks.borrow_mut()).note(this.id, write.route.slots, wrote);
+            let slots = write.route().slots;
+            let (wrote, _) = answer.insert(this.send(write).await.map_err(|it| (slots, it))?);
+            (this.shared.acks.borrow_mut()).note(this.id, slots, wrote);
             Ok(())
         });
         let waited = match try_join_all(sends).await {
@@ -492,9 +501,11 @@ impl Transaction {
                 return Err(refusal);
             }
         };
-        for (write, answer) in &writes {
-            if let Some(wrote) = answer {
-                self.progress.set(write.route.slots, wrote.progress);
+        for (write, answer) in &mut writes {
+            if let Some((wrote, mark)) = answer {
+                let slots = write.route().slots;
+                self.progress.set(slots, wrote.progress);
+                self.marks.note_answer(slots, wrote.progress, mark.take());
                 (self.snapshot.unproven.upgrade()).inspect(|it| it.note_lease(wrote.lease));
                 if wrote.has_met_newer {
                     self.statement().inspect(|it| it.note_newer());
@@ -503,9 +514,9 @@ impl Transaction {
         }
         Ok(writes
             .into_iter()
-            .map(move |(ToShard { verb, .. }, answer)| match answer {
-                Some(wrote) => Fate::of_share(verb.changes, wrote.written),
-                None => {
+            .map(move |(write, answer)| match (write.into_write(), answer) {
+                (verb, Some((wrote, _))) => Fate::of_share(verb.changes, wrote.written),
+                (verb, None) => {
                     let changes = verb.after_waiting(waited).unwrap_or(verb).changes;
                     changes.into_iter().map(Fate::Unanswered).collect()
                 }
@@ -514,15 +525,21 @@ impl Transaction {
 
     /// A shard cannot tell a first write from a late copy of one, and takes no wait of such a copy for
     /// part of a deadlock. So if this waits, the shard is told at once that the transaction lives.
-    async fn send(&self, write: &ToShard<Write>) -> Result<Wrote, Refusal> {
-        let call = pin!(self.shared.router.call(write));
-        if write.verb.caller.progress.is_some() {
+    async fn send(&self, write: &Outgoing) -> Result<(Wrote, Option<Mark>), Refusal> {
+        let router = &self.shared.router;
+        let call = pin!(async {
+            match write {
+                Outgoing::Plain(write) => Ok((router.call(write).await?, None)),
+                Outgoing::Marked(write) => router.call(write).await,
+            }
+        });
+        if self.progress.get(write.route().slots).is_some() {
             return call.await;
         }
         let outer = Observer::current();
         let on_wait = || {
             outer.iter().for_each(Observer::tell);
-            let (route, verb) = (write.route, KeepAlive::of(self.id));
+            let (route, verb) = (write.route(), KeepAlive::of(self.id));
             self.shared.keep_alive(ToShard { route, verb });
         };
         Observer::default().watch(call, on_wait).await
@@ -599,6 +616,36 @@ impl Transaction {
 impl Drop for Transaction {
     fn drop(&mut self) {
         self.release();
+    }
+}
+
+/// One shard's share of a write, as it is sent.
+enum Outgoing {
+    Plain(ToShard<Write>),
+    Marked(ToShard<MarkedWrite>),
+}
+
+impl Outgoing {
+    fn new(request: ToShard<Write>, ticket: Option<oracle::Ticket>) -> Self {
+        let Some(ticket) = ticket else {
+            return Self::Plain(request);
+        };
+        let ToShard { route, verb: write } = request;
+        let verb = MarkedWrite { ticket, write };
+        Self::Marked(ToShard { route, verb })
+    }
+
+    fn route(&self) -> Route {
+        match self {
+            Self::Plain(ToShard { route, .. }) | Self::Marked(ToShard { route, .. }) => *route,
+        }
+    }
+
+    fn into_write(self) -> Write {
+        match self {
+            Self::Plain(request) => request.verb,
+            Self::Marked(request) => request.verb.write,
+        }
     }
 }
 

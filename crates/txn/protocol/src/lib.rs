@@ -6,6 +6,7 @@ pub mod deadlock;
 mod export;
 pub mod gc;
 mod lane;
+mod marks;
 mod mutations;
 mod packed;
 mod precedence;
@@ -25,11 +26,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use types::{ColumnSet, Increment, Selected, SqlError, SqlState};
 
-pub use commit_machine::{Finish, Outcome, Prepared};
+pub use commit_machine::{Finish, Mark, Outcome, Prepared, Promise};
 
 pub use self::commit::{Backdated, FinishV7, Fused, Prepare, RenewWatch, Watch, Watched};
 pub use self::export::{Export, Exported};
 pub use self::lane::{BulkLane, Room};
+pub use self::marks::{MAX_MARKED_ROWS, MarkedFused, MarkedWrite};
 pub use self::packed::PackedSelection;
 pub use self::precedence::{
     Allot, Availability, PRECEDENCE_LIFE, Precede, RowFilter, Search, TestLocks,

@@ -58,6 +58,8 @@ impl Command {
             | Self::KeepTail
             | Self::Met(_)
             | Self::Successions
+            | Self::MayCarry(_)
+            | Self::Carried(_)
             | Self::Split(
                 Step::Found(_)
                 | Step::Pause(_)

@@ -1,6 +1,7 @@
 //! Hands each request to its shard's leader, or says where else to take it.
 
 use std::cmp::Ordering;
+use std::ops::ControlFlow;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -8,14 +9,14 @@ use std::time::Duration;
 use base::waiting::Observer;
 use base::{Address, LocalFuture, ShardId, Slot, SlotRange};
 use multiraft::Deposed;
-use protocol::{Finish, FinishV7, Outcome, Prepared, Refusal, Route, ToShard, Verb};
+use protocol::{Finish, FinishV7, Outcome, Prepared, Promise, Refusal, Route, ToShard, Verb};
 use rpc::{Method, Responder, Server};
 use serde::Serialize;
 
 use crate::fused_batch::FusedBatch;
 use crate::leader::{Leader, migration};
 use crate::replica::{LeaderTerm, Replica};
-use crate::verbs::{Finishing, Preparing};
+use crate::verbs::{Finishing, Preparing, Promising};
 use crate::waiters::EntryWaiters;
 use crate::{Shards, split, verbs};
 
@@ -36,6 +37,7 @@ impl Shards {
         self.serve(server, verbs::export);
         self.serve(server, migration::recall);
         self.serve(server, verbs::write);
+        self.serve(server, verbs::marked_write);
         self.serve(server, verbs::test_locks);
         self.serve(server, crate::leader::allotments::allot);
         self.serve(server, crate::leader::precedence::precede);
@@ -45,7 +47,16 @@ impl Shards {
         server.on_costly_request(self.preparer(verbs::prepare, |(), prepared| prepared));
         let serve_fused = self.preparer(verbs::fused, |written, prepared| (written, prepared));
         let fused = FusedBatch::start(&self.node.host, self.node.store.clone(), serve_fused);
-        self.heed_finishes(server, fused.clone());
+        let serve_marked = self.preparer(verbs::marked_fused, |(written, progress), prepared| {
+            (written, progress, Promise::Logged(prepared))
+        });
+        let marked = FusedBatch::start(&self.node.host, self.node.store.clone(), serve_marked);
+        let batches = (fused.clone(), marked.clone());
+        self.heed_finishes(server, move || {
+            batches.0.serve_all();
+            batches.1.serve_all();
+        });
+        server.on_costly_request(move |request, responder| marked.push(request, responder));
         server.on_costly_request(move |request, responder| fused.push(request, responder));
         self.serve(server, verbs::verify);
         self.serve(server, verbs::watch);
@@ -90,15 +101,15 @@ impl Shards {
         });
     }
 
-    /// The handler of a request that ends in a prepare. It runs in place until it has proposed
-    /// that, and then waits with the others of its entry.
+    /// The handler of a request that ends in a promise. It runs in place until it has proposed
+    /// any prepare, and then waits with the others of its entry.
     fn preparer<V: Verb + Send, Rest: 'static, Work>(
         &self,
         propose: fn(Rc<Leader>, V) -> Work,
         answer_of: fn(Rest, Prepared) -> V::Answer,
     ) -> impl Fn(ToShard<V>, Responder<Result<V::Answer, Refusal>>) + use<V, Rest, Work>
     where
-        Work: Future<Output = Result<(Rest, Preparing), Refusal>> + 'static,
+        Work: Future<Output = Promising<V, Rest>> + 'static,
     {
         let service = Rc::new((self.clone(), EntryWaiters::default()));
         move |ToShard { route, verb }, responder| {
@@ -108,7 +119,8 @@ impl Shards {
             host.start(async move {
                 let (shards, waiters) = &*service;
                 let (rest, preparing) = match shards.answer(route, verb, propose).await {
-                    Ok(proposed) => proposed,
+                    Ok(ControlFlow::Continue(proposed)) => proposed,
+                    Ok(ControlFlow::Break(answer)) => return responder.reply(&Ok(answer)),
                     Err(refusal) => return responder.reply(&Err(refusal)),
                 };
                 let (leader, service) = (preparing.leader().clone(), service.clone());
@@ -154,8 +166,11 @@ impl Shards {
     where
         Work: Future<Output = Result<T, Refusal>> + 'static,
     {
-        if matches!(V::METHOD, Method::Write | Method::Fused | Method::Prepare)
-            && let Some(wait) = self.replica(route.shard).and_then(|it| it.wait_for_split())
+        use Method::{Fused, MarkedFused, MarkedWrite, Prepare, Write};
+        if matches!(
+            V::METHOD,
+            Write | MarkedWrite | Fused | MarkedFused | Prepare
+        ) && let Some(wait) = self.replica(route.shard).and_then(|it| it.wait_for_split())
         {
             wait.await;
         }
@@ -184,13 +199,13 @@ impl Shards {
     }
 
     /// Nobody waits for these, so their senders cannot be redirected. They are passed on.
-    fn heed_finishes(&self, server: &Server, fused: Rc<FusedBatch>) {
+    fn heed_finishes(&self, server: &Server, serve_batches: impl Fn() + Clone + 'static) {
         let (shards, waiters) = (self.clone(), Rc::new(EntryWaiters::default()));
         let heed = move |finish: ToShard<Finish>| {
             if finish.verb.outcome == Outcome::Aborted && !base::planted!("abort-ahead-of-a-batch")
             {
                 // Were it to overtake its prepare, the rows would stay locked until they were settled.
-                fused.serve_all();
+                serve_batches();
             }
             if let Some(leader) = shards.leader(finish.route.shard) {
                 return leader.heed_finish(&finish, &waiters);
@@ -283,6 +298,7 @@ impl Leader {
     fn heed_finish(self: &Rc<Self>, finish: &ToShard<Finish>, waiters: &EntryWaiters<Finishing>) {
         self.pass_to_children(finish);
         if self.is_in_term()
+            && !self.carrying.is_behind()
             && !self.refers_to_the_oracle(finish.verb)
             && let Some(finishing) = verbs::finish(self, finish.verb)
         {

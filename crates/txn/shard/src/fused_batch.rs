@@ -3,6 +3,7 @@
 //! Finding one row misses the processor's cache several times in a row. A batch's misses overlap. Its
 //! requests are then served one by one, in order and within the turn in which they came.
 
+use std::borrow::Borrow;
 use std::cell::RefCell;
 use std::rc::Rc;
 
@@ -15,20 +16,20 @@ use storage::Store;
 /// The rows of so many still fit in the first level of the cache.
 const MAX_REQUESTS: usize = 32;
 
-type Reply = Responder<Result<<Fused as Verb>::Answer, Refusal>>;
+type Reply<V> = Responder<Result<<V as Verb>::Answer, Refusal>>;
 
-pub struct FusedBatch {
-    requests: RefCell<Vec<(ToShard<Fused>, Reply)>>,
+pub struct FusedBatch<V: Verb> {
+    requests: RefCell<Vec<(ToShard<V>, Reply<V>)>>,
     filled: Signal,
     store: Rc<dyn Store>,
-    serve: Box<dyn Fn(ToShard<Fused>, Reply)>,
+    serve: Box<dyn Fn(ToShard<V>, Reply<V>)>,
 }
 
-impl FusedBatch {
+impl<V: Verb + Borrow<Fused>> FusedBatch<V> {
     pub fn start(
         host: &Host,
         store: Rc<dyn Store>,
-        serve: impl Fn(ToShard<Fused>, Reply) + 'static,
+        serve: impl Fn(ToShard<V>, Reply<V>) + 'static,
     ) -> Rc<Self> {
         let batch = Rc::new(Self {
             requests: RefCell::default(),
@@ -48,7 +49,7 @@ impl FusedBatch {
         batch
     }
 
-    pub fn push(&self, request: ToShard<Fused>, reply: Reply) {
+    pub fn push(&self, request: ToShard<V>, reply: Reply<V>) {
         self.requests.borrow_mut().push((request, reply));
         if self.requests.borrow().len() >= MAX_REQUESTS {
             return self.serve_all();
@@ -69,14 +70,14 @@ impl FusedBatch {
         );
     }
 
-    fn prefetch(&self, requests: &[(ToShard<Fused>, Reply)]) {
+    fn prefetch(&self, requests: &[(ToShard<V>, Reply<V>)]) {
         let mut shards: SmallVec<[_; MAX_REQUESTS]> =
             requests.iter().map(|it| it.0.route.shard).collect();
         shards.sort_unstable();
         shards.dedup();
         for shard in shards {
             let here = requests.iter().filter(|it| it.0.route.shard == shard);
-            let changes = here.flat_map(|it| &it.0.verb.changes);
+            let changes = here.flat_map(|it| &it.0.verb.borrow().changes);
             let keys: SmallVec<[_; 2 * MAX_REQUESTS]> = changes.map(|it| it.0.as_bytes()).collect();
             if let Some(group) = shard.group().filter(|_| keys.len() > 1) {
                 self.store.prefetch(group, &keys);

@@ -1,7 +1,8 @@
 //! One node's replica of one shard: its replicated state, and its leader while it has one.
 //!
 //! Being elected is not quite serving. A child has no [`Leader`] until it inherits, and a parent
-//! ends one and starts another, within the same term, as it splits.
+//! ends one and starts another, within the same term, as it splits. A leader of a shard that may carry
+//! commits is shown to nobody until it has caught up.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -18,6 +19,7 @@ use crate::changes::Readers;
 use crate::disk_room::DiskRoom;
 use crate::gc::Garbage;
 use crate::leader::Leader;
+use crate::leader::catch_up::Logged;
 use crate::machine::handover_state::HandoverState;
 use crate::machine::holding::Step;
 use crate::machine::{Command, Replicated};
@@ -27,6 +29,8 @@ use crate::split::Splitter;
 
 /// The longest that a split puts off a handover. A node that is stopping has 5 s for all of its own.
 const HANDOVER_DELAY: Duration = Duration::from_secs(2);
+/// How often a leader that is catching up looks whether a forced recovery has begun.
+const LOOK_FOR_A_FENCE_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Replica {
     pub node: Rc<DataNode>,
@@ -37,6 +41,8 @@ pub struct Replica {
     pub readers: Readers,
     leader_term: RefCell<Option<Rc<LeaderTerm>>>,
     leader: RefCell<Option<Rc<Leader>>>,
+    /// The leader, in place of the above, while it [catches up](Leader::catch_up).
+    catching_up: RefCell<Option<Rc<Leader>>>,
     changed: Signal,
     is_discarded: Cell<bool>,
     /// Its slots need the tombstone of no table that was dropped by this time. That stays true for ever.
@@ -102,6 +108,7 @@ impl Replica {
             readers: Readers::default(),
             leader_term: RefCell::default(),
             leader: RefCell::default(),
+            catching_up: RefCell::default(),
             changed: Signal::default(),
             is_discarded: Cell::default(),
             cleared: Cell::default(),
@@ -116,6 +123,11 @@ impl Replica {
 
     pub fn leader(&self) -> Option<Rc<Leader>> {
         self.leader.borrow().clone()
+    }
+
+    /// The leader, even if it does not serve yet.
+    pub fn any_leader(&self) -> Option<Rc<Leader>> {
+        self.leader().or_else(|| self.catching_up.borrow().clone())
     }
 
     pub fn is_discarded(&self) -> bool {
@@ -150,13 +162,42 @@ impl Replica {
             );
         }
         let leader = Leader::start(self, leader_term.leadership.clone(), slots, handover_state);
+        if !leader.carrying.is_behind() || self.node.bulletin.is_fenced() {
+            return self.publish(leader);
+        }
+        let logged = Logged::of(&self.state.borrow());
+        self.catching_up.replace(Some(leader.clone()));
+        if base::planted!("serve-before-catching-up") {
+            self.leader.replace(Some(leader.clone()));
+        }
+        leader.spawn(self.clone().catch_up(leader.clone(), logged));
+    }
+
+    /// A forced recovery needs the leaders before it restores the oracle. It serves no client, and ends
+    /// with a restart. So behind its fence a leader stays as it is.
+    async fn catch_up(self: Rc<Self>, leader: Rc<Leader>, logged: Logged) {
+        let fence = async {
+            while !self.node.bulletin.is_fenced() {
+                self.node.host.sleep(LOOK_FOR_A_FENCE_EVERY).await;
+            }
+        };
+        or(fence, leader.catch_up(logged)).await;
+        self.catching_up.take();
+        self.publish(leader);
+    }
+
+    fn publish(&self, leader: Rc<Leader>) {
+        leader.begin_rounds();
         self.leader.replace(Some(leader));
         self.changed.notify();
     }
 
     /// Ends the leader, if there is one.
     pub fn pause(&self) {
-        if let Some(leader) = self.leader.take() {
+        for leader in [self.leader.take(), self.catching_up.take()]
+            .into_iter()
+            .flatten()
+        {
             leader.end();
         }
     }
@@ -331,7 +372,7 @@ impl StateMachine for Machine {
     }
 
     fn log_handover_state(&mut self) {
-        if let Some(leader) = self.0.leader() {
+        if let Some(leader) = self.0.any_leader() {
             leader.log_handover_state();
         }
         self.0.step_down();

@@ -166,7 +166,7 @@ impl Surveys {
 
 impl Pass {
     /// `None` if the node is short of memory.
-    async fn make(leader: &Leader, survey: Survey, size: Size) -> Option<Self> {
+    async fn make(leader: &Rc<Leader>, survey: Survey, size: Size) -> Option<Self> {
         let (node, group, slots) = (&leader.node, leader.group(), leader.slots);
         if survey.order.is_some() {
             let _or_sooner = node
@@ -224,7 +224,9 @@ impl Pass {
 }
 
 /// A client hears of its commit before the shards do, so the store may lack rows that it has loaded.
-async fn outwait_commits(leader: &Leader) {
+async fn outwait_commits(leader: &Rc<Leader>) {
+    let participants = Vec::from_iter(leader.locks.borrow().participants().cloned());
+    let _or_without_those = (leader.within_term(pin!(leader.settle_marks(&participants)))).await;
     let committing = Vec::from_iter(
         (leader.locks.borrow().participants())
             .filter(|it| !it.is_running())

@@ -34,6 +34,20 @@ impl Cluster {
         Ok(())
     }
 
+    /// The stores have every commit only once the oracles have been let drop all the rows that they carried.
+    pub(crate) fn check_nothing_is_carried(&self) -> Result<(), String> {
+        for oracle in self.living_oracles() {
+            let carried = oracle.node().and_then(|it| it.carried());
+            if let Some(bytes @ 1..) = carried.map(|it| it.held_bytes) {
+                return Err(format!(
+                    "{} still carries {bytes} bytes of rows",
+                    oracle.name()
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// Compares the replicas of one group that has merely paused. Each replica purges dropped tables in its own time.
     pub(crate) fn check_copies(&self, group: GroupId) -> Result<(), String> {
         self.holders(group)

@@ -42,7 +42,10 @@ struct Disaster<'a> {
 
 pub fn run(sim: &Sim) -> Result<Summary, Violation> {
     let random = sim.random().fork();
-    let layout = draw_layout(&random);
+    let mut layout = draw_layout(&random);
+    if crate::scenario::carries(sim.seed()) {
+        crate::scenario::draw_carrying(&random, &mut layout.settings);
+    }
     tracing::info!("a disaster strikes {layout:#?}");
     sim.run(async {
         let cluster = Cluster::start(sim, &layout).await;

@@ -3,6 +3,7 @@
 //! Faults overlap, so each takes things as it finds them, and may be ended early by another.
 
 mod ambushes;
+mod carriers;
 mod churn;
 mod disks;
 mod founding;
@@ -101,6 +102,8 @@ pub enum Fault {
     LoseZone,
     /// A node that relays for every coordinator crashes, freezes, or is cut off from some or all.
     LoseRelay,
+    /// A shard's leader goes before it has logged its carried commits, and its successors as they catch up.
+    LoseCarriers,
     /// Two of three disks are lost, and a recovery is forced. It has a run of its own.
     Disaster,
 }
@@ -152,7 +155,7 @@ impl Faults {
             false => (Targets::Everything, Fault::value_variants().to_vec()),
         };
         // The scenario adds these where they suit its cluster.
-        kinds.retain(|it| !matches!(it, LoseRelay | RestartSplit | CallOffSplit));
+        kinds.retain(|it| !matches!(it, LoseRelay | RestartSplit | CallOffSplit | LoseCarriers));
         kinds.retain(|it| !Fault::AMBUSHES.contains(it));
         random.shuffle(&mut kinds);
         kinds.truncate(random.pick(&[1, 2, 2, 3, 4, 6, kinds.len()]));
@@ -280,6 +283,7 @@ impl Saboteur {
             Fault::RestartSplit => self.restart_split().await,
             Fault::CallOffSplit => self.call_off_split().await,
             Fault::LoseRelay => self.lose_relay().await,
+            Fault::LoseCarriers => self.lose_carriers().await,
             Fault::CutLink => self.cut_link().await,
             Fault::CutOffFromOracles => self.cut_off_from_oracles().await,
             Fault::SlowMachine => self.slow_machine().await,

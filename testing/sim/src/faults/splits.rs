@@ -150,7 +150,7 @@ impl Saboteur {
         self.random.shuffle(&mut methods);
         methods.truncate(self.random.pick(&[1, 2, 4, methods.len()]));
         let is_repeated = move |label| match label {
-            Label::Request(method, _) | Label::Message(method) => methods.contains(&method),
+            Label::Request(method, _) | Label::Message(method) => methods.contains(&method.plain()),
             _ => false,
         };
         let network = &self.cluster.network;

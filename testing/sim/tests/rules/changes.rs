@@ -28,7 +28,7 @@ impl Bank<'_> {
     }
 
     /// One that is past all that has committed, so that the shards have tails.
-    async fn live_stream(&self) -> (Timestamp, Stream) {
+    pub async fn live_stream(&self) -> (Timestamp, Stream) {
         let start = self.now().await;
         let mut stream = self.stream_after(start);
         assert_eq!(self.drain(&mut stream).await, []);
@@ -36,7 +36,7 @@ impl Bank<'_> {
     }
 
     /// Reads as far as the present.
-    async fn drain(&self, stream: &mut Stream) -> Vec<Change> {
+    pub async fn drain(&self, stream: &mut Stream) -> Vec<Change> {
         let (now, mut changes, mut resolved) = (self.now().await, Vec::new(), Timestamp::ZERO);
         while resolved < now {
             let batch = self.within(30 * SECOND, stream.next()).await.unwrap();

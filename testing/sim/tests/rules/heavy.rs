@@ -258,7 +258,7 @@ fn a_lack_of_memory_stops_no_definition_that_is_committing_and_no_rollback() {
             let has_struck = Rc::new(Cell::new(false));
             let struck = has_struck.clone();
             bank.cluster.network.intercept(move |frame| {
-                let is_meant = |it| matches!(it, Label::Request(it, _) if it == method);
+                let is_meant = |it| matches!(it, Label::Request(it, _) if it.plain() == method);
                 if rpc::labels(frame.bytes).any(is_meant) && !struck.replace(true) {
                     IS_SHORT.set(true);
                     memory::note_allocated(1 << 30);

@@ -10,6 +10,7 @@ mod backdating;
 mod backups;
 mod blind;
 mod cached_numbers;
+mod carried;
 mod changes;
 mod closed_periods;
 mod cold_rows;

@@ -17,14 +17,14 @@ use crate::stage::{
 const SPAN: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy, PartialEq)]
-enum Read {
+pub enum Read {
     Key,
     Table,
 }
 
 impl Bank<'_> {
     /// A transaction that has read Bob's row, and has a watch on it.
-    async fn watcher(&self, read: Read) -> Puppet<'_> {
+    pub async fn watcher(&self, read: Read) -> Puppet<'_> {
         let (watcher, key) = (self.begin().await, self.key(Bob));
         let rows = match read {
             Read::Key => Rows::Keys(vec![key]),

@@ -199,7 +199,7 @@ impl Group {
     }
 
     pub(super) fn has_proposals_to_log(&self) -> bool {
-        let has_drafts = |leader_state: &LeaderState| leader_state.leadership.has_drafts();
+        let has_drafts = |leader_state: &LeaderState| leader_state.leadership.has_due_drafts();
         self.leader_state.as_ref().is_some_and(has_drafts) && self.room_for_proposals() > 0
     }
 
@@ -236,7 +236,7 @@ impl Group {
     fn set_alarm_for_next_entry(&mut self) {
         if let Some(leader_state) = &mut self.leader_state
             && let Some(pace) = &mut leader_state.pace
-            && leader_state.leadership.has_drafts()
+            && leader_state.leadership.has_due_drafts()
             && pace.alarm < pace.next_entry_at
         {
             pace.alarm = pace.next_entry_at;

@@ -131,6 +131,7 @@ fn draw_settings(random: &Random) -> Settings {
     };
     Settings {
         max_entry_bytes: draw(|s| s.max_entry_bytes),
+        lazy_delay: Settings::default().lazy_delay,
         max_unapplied_bytes: draw(|s| s.max_unapplied_bytes),
         apply_bytes_per_turn: draw(|s| s.apply_bytes_per_turn),
         cache_bytes: draw(|s| s.cache_bytes),

@@ -68,6 +68,7 @@ pub fn tiny() -> Settings {
     Settings {
         demote_after: Duration::from_secs(2),
         max_entry_bytes: 200,
+        lazy_delay: Settings::default().lazy_delay,
         max_unapplied_bytes: 2000,
         apply_bytes_per_turn: 300,
         cache_bytes: 500,

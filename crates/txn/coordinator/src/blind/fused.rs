@@ -1,4 +1,4 @@
-//! Gets write sets their promises with one *fused* request to each shard, which locks, changes and prepares.
+//! Gets write sets their promises with one *fused* request to each shard, which locks, changes and prepares or marks.
 //!
 //! ```text
 //! admit --> scatter --> note_answer, for each shard --> decide --> conclude
@@ -17,7 +17,7 @@ use std::time::Duration;
 use base::{Instant, Key, SharedCell, TxnId};
 use commit_machine::{Action, Commit, Doubt, Ending, Loan, Premises};
 use futures_lite::future::or;
-use protocol::{Change, Fused, Refusal, Route, ToShard, Verb, are_bulky};
+use protocol::{Change, Fused, MarkedFused, Refusal, Route, ToShard, Verb, are_bulky};
 use rpc::{CallError, Replies, Tag};
 use slab::Slab;
 use smallvec::SmallVec;
@@ -26,10 +26,10 @@ use tokio::sync::oneshot;
 use super::fallback::{self, Fallback};
 use super::job::Queued;
 use super::outcome::{WriteSetCommit, WriteSetError, refuse_new_schema};
-use super::pending_commit::{Call, PendingCommit, Share};
+use super::pending_commit::{Call, PendingCommit, Promised, Share};
 use super::proxies::Proxies;
 use crate::Coordinator;
-use crate::commit_driver::{CommitOwner, ask_to_commit, drive};
+use crate::commit_driver::{CommitOwner, ask_to_commit, drive, prepare};
 use crate::coordinator::Shared;
 use crate::gathering::Gathering;
 
@@ -38,7 +38,7 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 /// How late a deadline or a cancel may be noticed.
 const SWEEP_EVERY: Duration = Duration::from_millis(10);
 
-type Answer = Result<<Fused as Verb>::Answer, Refusal>;
+type Answer = Result<Promised, Refusal>;
 
 /// The write sets that one commit queue is committing.
 pub struct PendingCommits {
@@ -47,6 +47,7 @@ pub struct PendingCommits {
     /// See [`PendingCommit::serial`].
     last_serial: Cell<u64>,
     replies: Replies<ToShard<Fused>>,
+    marked_replies: Replies<ToShard<MarkedFused>>,
     /// The records that have prepared at all of their shards in this turn.
     prepared: Rc<Gathering<usize>>,
     is_sweeping: Cell<bool>,
@@ -64,6 +65,7 @@ impl PendingCommits {
                 slab: SharedCell::default(),
                 last_serial: Cell::default(),
                 replies: Replies::default(),
+                marked_replies: Replies::default(),
                 prepared: Gathering::start(host, decide),
                 is_sweeping: Cell::default(),
                 proxies: Proxies::new(&coordinator.0),
@@ -71,9 +73,10 @@ impl PendingCommits {
         });
         let this = commits.clone();
         host.spawn(async move {
-            this.replies
-                .for_each(|tag, it| this.note_reply(tag, it))
-                .await
+            let plain = (this.replies).for_each(|tag, it| this.note_reply::<Fused>(tag, it));
+            let marked =
+                (this.marked_replies).for_each(|tag, it| this.note_reply::<MarkedFused>(tag, it));
+            or(plain, marked).await
         });
         commits
     }
@@ -117,6 +120,7 @@ impl PendingCommits {
             pending.seniority = TxnId(recent.timestamp);
         }
         pending.delegate(&self.proxies);
+        pending.consider_carrying(self.shared());
         let place = self.slab.borrow_mut().insert(pending);
         self.scatter(place);
         if !self.is_sweeping.replace(true) {
@@ -147,7 +151,10 @@ impl PendingCommits {
             let verb: Fused<SmallVec<[_; 16]>> = request(pending, route, |change| change);
             let may_post =
                 record < limits.batch_requests && !are_bulky(verb.changes.iter().copied(), limits);
-            let posted = may_post.then(|| router.post(route, verb, &self.replies, tag));
+            let posted = may_post.then(|| match pending.may_be_carried {
+                true => router.post(route, verb, &self.marked_replies, tag),
+                false => router.post(route, verb, &self.replies, tag),
+            });
             let call = match posted.flatten() {
                 Some(link) => Call::Posted(link),
                 None => self.call_in_task(pending, route, tag),
@@ -159,19 +166,26 @@ impl PendingCommits {
     fn call_in_task(self: &Rc<Self>, pending: &PendingCommit, route: Route, tag: Tag) -> Call {
         let (this, verb) = (self.clone(), request(pending, route, Clone::clone));
         let (_line, dropped) = oneshot::channel();
+        let may_be_carried = pending.may_be_carried;
         let calling = async move {
-            let answer = this
-                .shared()
-                .router
-                .call::<Fused>(&ToShard { route, verb })
-                .await;
+            let router = &this.shared().router;
+            let answer = if may_be_carried {
+                let verb = MarkedFused(verb);
+                (router.call(&ToShard { route, verb }).await).map(Promised::from)
+            } else {
+                (router.call(&ToShard { route, verb }).await).map(Promised::from)
+            };
             this.note_answer(tag, answer);
         };
         (self.shared().host).spawn(or(async { dropped.await.unwrap_or(()) }, calling));
         Call::InTask { _line }
     }
 
-    fn note_reply(self: &Rc<Self>, tag: Tag, reply: Result<Answer, CallError>) {
+    fn note_reply<V: Verb<Answer: Into<Promised>>>(
+        self: &Rc<Self>,
+        tag: Tag,
+        reply: Result<Result<V::Answer, Refusal>, CallError>,
+    ) {
         let mut slab = self.slab.borrow_mut();
         let is_meant = |it: &&mut PendingCommit| {
             it.serial == tag.serial || base::planted!("heed-a-reply-to-an-earlier-flight")
@@ -190,14 +204,14 @@ impl PendingCommits {
                 return;
             };
             drop(slab);
-            self.note_answer(tag, answer);
+            self.note_answer(tag, answer.map(Into::into));
         }
     }
 
     fn note_answer(self: &Rc<Self>, Tag { record, part, .. }: Tag, answer: Answer) {
         match answer {
-            Ok((written, prepared)) => {
-                let action = self.slab.borrow_mut()[record].note_prepared(part, &written, prepared);
+            Ok(promised) => {
+                let action = self.slab.borrow_mut()[record].note_promised(part, promised);
                 if action == Action::Validate(Doubt::Unasked) {
                     self.note_all_prepared(record);
                 }
@@ -285,7 +299,7 @@ impl PendingCommits {
     }
 
     async fn drive_alone(self: Rc<Self>, record: usize, action: Action) {
-        let owner = &mut InSlab(&self.slab, record);
+        let owner = &mut InSlab(&self, record);
         let ending = drive(&self.shared().oracle, owner, action).await;
         self.conclude(record, ending);
     }
@@ -327,16 +341,23 @@ impl PendingCommits {
 }
 
 /// A record that has asked to commit, and so stays in its slab until it has ended. The sweep keeps it alive.
-struct InSlab<'a>(&'a SharedCell<Slab<PendingCommit>>, usize);
+struct InSlab<'a>(&'a PendingCommits, usize);
 
 impl CommitOwner for InSlab<'_> {
     fn with_commit<T>(&mut self, work: impl FnOnce(&mut Commit) -> T) -> T {
-        work(&mut self.0.borrow_mut()[self.1].commit)
+        work(&mut self.0.slab.borrow_mut()[self.1].commit)
+    }
+
+    async fn prepare_after_all(&mut self) -> Option<Action> {
+        let (commits, written) = (self.0, self.0.slab.borrow()[self.1].written());
+        (prepare(&commits.shared().router, self, written.into_iter()).await).ok()
     }
 
     async fn validate(&mut self, doubt: Doubt) -> Option<Premises> {
-        let Doubt::OtherEpoch(stamp) = doubt else {
-            return None;
+        let stamp = match doubt {
+            Doubt::Unasked => return Some(Premises::default()),
+            Doubt::OtherEpoch(stamp) => stamp,
+            Doubt::PastDeadline => return None,
         };
         refuse_new_schema().ok()?;
         Some(Premises {

@@ -12,6 +12,7 @@ use protocol::{WriteBasis, Written};
 use super::job::{Job, Queued};
 use super::outcome::{WriteSetCommit, WriteSetError, refuse_new_schema};
 use super::write_set::{WriteSet, echo_in};
+use crate::marks::Marks;
 use crate::{CancelFlag, Coordinator, Transaction, TxnError};
 
 /// No statement's timer runs here. So one that has a timeout soon goes on to wait as an ordinary transaction.
@@ -67,7 +68,7 @@ impl Coordinator {
         let start = start.filter(|start| start.catalog == write_set.catalog);
         let start = start.ok_or(WriteSetError::NeedsSnapshot)?;
         let mut transaction = Transaction::new(&self.0, start, WriteBasis::Blind);
-        transaction.log = write_set.log.clone();
+        (transaction.log, transaction.marks) = (write_set.log.clone(), Marks::Unbegun);
         let mut written = Vec::new();
         for (place, changes) in mem::take(&mut write_set.rounds).into_iter().enumerate() {
             match transaction.write(changes).await {

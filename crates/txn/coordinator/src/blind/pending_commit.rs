@@ -7,7 +7,7 @@ use base::{Instant, SlotRange, TxnId};
 use bytes::Bytes;
 use commit_machine::{Action, Commit, Event, Premises, Promise, Terms};
 use oracle::Ticket;
-use protocol::{Prepared, Route, Written};
+use protocol::{MAX_MARKED_ROWS, Prepared, Progress, Route, Written};
 use rpc::Link;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
@@ -27,6 +27,8 @@ pub struct PendingCommit {
     pub commit: Commit,
     /// See [`protocol::Fused::seniority`].
     pub seniority: TxnId,
+    /// Whether its shards may mark its rows, in place of logging them.
+    pub may_be_carried: bool,
     /// By when it must have prepared.
     pub deadline: Instant,
     /// When it began to prepare, or later to decide.
@@ -51,13 +53,42 @@ pub struct Share {
     pub call: Call,
 }
 
+/// A shard's answer to either kind of fused request.
+pub struct Promised {
+    pub written: Vec<Written>,
+    /// Present if the shard was free to mark the rows.
+    pub progress: Option<Progress>,
+    pub promise: Promise,
+}
+
+impl From<(Vec<Written>, Prepared)> for Promised {
+    fn from((written, prepared): (Vec<Written>, Prepared)) -> Self {
+        Self {
+            written,
+            progress: None,
+            promise: Promise::Logged(prepared),
+        }
+    }
+}
+
+impl From<(Vec<Written>, Progress, Promise)> for Promised {
+    fn from((written, progress, promise): (Vec<Written>, Progress, Promise)) -> Self {
+        Self {
+            written,
+            progress: Some(progress),
+            promise,
+        }
+    }
+}
+
 pub enum Call {
     /// The first attempt has gone by this link.
     Posted(Link),
     /// A task is asking, until this is dropped.
-    InTask {
-        _line: oneshot::Sender<()>,
-    },
+    InTask { _line: oneshot::Sender<()> },
+    /// It has been answered, with this progress if the shard was free to mark the rows.
+    Answered(Option<Progress>),
+    /// It belongs to an earlier scattering.
     Over,
 }
 
@@ -73,6 +104,7 @@ impl PendingCommit {
             // Its start only names it, so its ticket will do for that too.
             commit: Commit::new(TxnId(ticket.0), ticket, terms),
             seniority: TxnId(ticket.0),
+            may_be_carried: false,
             deadline,
             since: now,
             serial: 0,
@@ -82,6 +114,24 @@ impl PendingCommit {
             delegated: SmallVec::new(),
             timeline: None,
         }
+    }
+
+    /// Has its rows carried, if they are few enough and the oracle has room. A wave's members must
+    /// reach the oracle in order, which one that was declined could not.
+    pub fn consider_carrying(&mut self, shared: &Shared) {
+        let write_set = &self.queued.job.write_set;
+        let rows: usize = write_set.rounds.iter().map(Vec::len).sum();
+        self.may_be_carried =
+            rows <= MAX_MARKED_ROWS && write_set.rank.is_none() && shared.wants_marks();
+    }
+
+    /// Where it has rows that may only be marked.
+    pub fn written(&self) -> Vec<(SlotRange, Progress)> {
+        let progress = |share: &Share| match share.call {
+            Call::Answered(progress) => Some((share.route.slots, progress?)),
+            _ => None,
+        };
+        self.shares.iter().filter_map(progress).collect()
     }
 
     /// Leaves the locks on hot parents to their proxies.
@@ -112,15 +162,16 @@ impl PendingCommit {
     }
 
     /// Takes in the answer to one share, and returns the action that follows.
-    pub fn note_prepared(
-        &mut self,
-        share: usize,
-        written: &[Written],
-        prepared: Prepared,
-    ) -> Action {
+    pub fn note_promised(&mut self, share: usize, answer: Promised) -> Action {
+        let Promised {
+            written,
+            progress,
+            promise,
+        } = answer;
         let (Share { route, call }, write_set) =
             (&mut self.shares[share], &self.queued.job.write_set);
-        let was_over = matches!(std::mem::replace(call, Call::Over), Call::Over);
+        let earlier = std::mem::replace(call, Call::Answered(progress));
+        let was_over = matches!(earlier, Call::Answered(_) | Call::Over);
         assert!(
             !was_over,
             "{:?}: a share is answered twice",
@@ -130,9 +181,9 @@ impl PendingCommit {
             let changes = write_set.rounds.iter().flatten().enumerate();
             let here = changes.filter(|(_, (key, _))| route.slots.contains(key.slot()));
             let echo = |((place, _), it): ((usize, _), &Written)| Some((place, echo_in(it)?));
-            self.echoes.extend(here.zip(written).filter_map(echo));
+            self.echoes.extend(here.zip(&written).filter_map(echo));
         }
-        (self.commit).step(Event::Promised(route.slots, Promise::Logged(prepared)))
+        (self.commit).step(Event::Promised(route.slots, promise))
     }
 
     /// Has it go on to ask for its commit. It has read nothing, and the oracle checks its epoch.

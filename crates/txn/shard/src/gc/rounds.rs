@@ -180,10 +180,12 @@ fn cautious(one: Bounds, other: Bounds) -> Bounds {
 }
 
 impl Replica {
-    fn raise(&self, to: Bounds) {
-        if let Some(leader) = self.leader()
-            && leader.bounds.get().raised_to(to) != leader.bounds.get()
-        {
+    fn raise(&self, mut to: Bounds) {
+        let Some(leader) = self.leader() else {
+            return;
+        };
+        to.cutoff = to.cutoff.min(leader.oldest_marks().0);
+        if leader.bounds.get().raised_to(to) != leader.bounds.get() {
             drop(leader.advance(to));
         }
     }

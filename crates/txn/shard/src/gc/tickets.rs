@@ -48,6 +48,7 @@ impl TicketCutoff {
 
 impl Leader {
     pub(super) fn cut_off_tickets(&self, below: Timestamp) {
+        let below = below.min(self.oldest_marks().1);
         if below > self.ticket_cutoff.0.get() {
             self.ticket_cutoff.0.set(below);
             drop(self.log(&Command::CutOffTickets(below)));

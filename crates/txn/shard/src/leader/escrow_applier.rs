@@ -7,9 +7,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::Timestamp;
+use multiraft::Deposed;
 
 use super::Leader;
 use crate::machine::Command;
+use crate::mvcc::part::Fold;
 
 /// Many times as long as a commit takes.
 const HOLD_UP_TIMEOUT: Duration = Duration::from_millis(200);
@@ -40,24 +42,42 @@ impl Leader {
 
     pub async fn fold(self: Rc<Self>) {
         let ripened = self.locks.borrow().ripened.clone();
-        let max_bytes = self.node.settings.spill_bytes;
         loop {
-            let take_folds =
-                || Some(self.locks.borrow_mut().fold(max_bytes)).filter(|it| !it.is_empty());
-            let folds = ripened.wait_for(take_folds).await;
-            let mut logged = None;
-            for fold in &folds {
-                logged = Some(self.leadership.submit_value(&(Command::Fold, fold)));
-            }
-            let keys = Vec::from_iter(folds.into_iter().map(|fold| fold.key));
-            ripened.notify();
-            if logged.expect("there was a fold").committed().await.is_err() {
+            let folds = ripened.wait_for(|| self.take_folds()).await;
+            if self.log_folds(folds).await.is_err() {
                 return;
             }
-            let mut locks = self.locks.borrow_mut();
-            for key in keys {
-                locks.retire(key);
-            }
         }
+    }
+
+    /// Makes one round, for a leader whose rounds have yet to begin.
+    pub(super) async fn fold_once(&self) {
+        match self.take_folds() {
+            Some(folds) => self.log_folds(folds).await.unwrap_or(()),
+            None => self.node.host.sleep(HOLD_UP_TIMEOUT).await,
+        }
+    }
+
+    fn take_folds(&self) -> Option<Vec<Fold>> {
+        let folds = (self.locks.borrow_mut()).fold(self.node.settings.spill_bytes);
+        Some(folds).filter(|it| !it.is_empty())
+    }
+
+    async fn log_folds(&self, folds: Vec<Fold>) -> Result<(), Deposed> {
+        // They may go with the carried commits that they complete, unless somebody is waiting for a row.
+        let is_wanted = |fold: &Fold| {
+            let locks = self.locks.borrow();
+            locks.get(&fold.key).is_some_and(|it| it.queue.len() > 0)
+        };
+        let is_lazy = self.carrying.is_on() && !folds.iter().any(is_wanted);
+        let submit = |fold| self.leadership.submit_value(&(Command::Fold, fold));
+        let logged =
+            (self.leadership).lazily(is_lazy, || folds.iter().map(submit).reduce(|_, last| last));
+        let keys = Vec::from_iter(folds.into_iter().map(|fold| fold.key));
+        self.locks.borrow().ripened.notify();
+        logged.expect("there was a fold").committed().await?;
+        let mut locks = self.locks.borrow_mut();
+        keys.into_iter().for_each(|key| locks.retire(key));
+        Ok(())
     }
 }

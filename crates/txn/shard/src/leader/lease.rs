@@ -49,9 +49,14 @@ impl Lease {
         self.logged.get()
     }
 
-    /// Waits until every timestamp still to be issued is above every earlier leader's lease.
+    /// Whether every timestamp still to be issued is above every earlier leader's lease.
+    pub fn has_outlasted_earlier_leaders(&self) -> bool {
+        self.is_inherited_over.get()
+    }
+
+    /// Waits until that is so.
     pub async fn outlast_earlier_leaders(&self) {
-        let is_over = || self.is_inherited_over.get();
+        let is_over = || self.has_outlasted_earlier_leaders();
         self.changed.wait_until(is_over).await;
     }
 }

@@ -8,6 +8,7 @@
 
 pub mod allotments;
 mod bounds;
+pub mod catch_up;
 pub mod continuity;
 mod ended;
 mod escrow_applier;
@@ -16,6 +17,7 @@ mod handover;
 mod hot_keys;
 mod lease;
 mod listing;
+mod marks;
 mod meter;
 pub mod migration;
 pub mod owners;
@@ -25,6 +27,7 @@ mod refusals;
 mod settle;
 pub mod spill;
 mod sweeper;
+mod tenure;
 mod visibility;
 mod waits;
 pub mod watches;
@@ -50,6 +53,7 @@ use self::owners::Owners;
 use self::precedence::Precedences;
 use self::refusals::Refusals;
 use self::spill::UnderWay;
+use self::tenure::Carrying;
 use self::watches::Watches;
 use crate::disk_room::DiskRoom;
 use crate::gc::TicketCutoff;
@@ -81,6 +85,7 @@ pub struct Leader {
     pub bounds: Cell<Bounds>,
     pub ticket_cutoff: TicketCutoff,
     continuity: Continuity,
+    pub carrying: Carrying,
     pub locks: RefCell<Locks>,
     pub spills: Rc<RefCell<Spills>>,
     pub under_way: UnderWay,
@@ -104,7 +109,8 @@ pub struct Leader {
 }
 
 impl Leader {
-    /// Takes over from earlier leaders, all of whose commands the replica has applied.
+    /// Takes over from earlier leaders, all of whose commands the replica has applied. It may then have to
+    /// [catch up](Self::catch_up), before it [begins its rounds](Self::begin_rounds).
     pub fn start(
         replica: &Replica,
         leadership: Leadership,
@@ -125,6 +131,7 @@ impl Leader {
             bounds: state.bounds.into(),
             ticket_cutoff: TicketCutoff::at(state.ticket_cutoff),
             continuity: Continuity::of(&state),
+            carrying: Carrying::of(&state),
             locks: Locks::new(node.host.random()).into(),
             spills: state.spills.clone(),
             under_way: UnderWay::default(),
@@ -153,10 +160,13 @@ impl Leader {
             leader.restore(handover_state);
         }
         leader.spawn(leader.clone().watch_inherited_lease());
-        leader.spawn(leader.clone().sweep());
-        leader.spawn(leader.clone().fold());
-        leader.spawn(leader.clone().hasten_folds());
         leader
+    }
+
+    pub fn begin_rounds(self: &Rc<Self>) {
+        self.spawn(self.clone().sweep());
+        self.spawn(self.clone().fold());
+        self.spawn(self.clone().hasten_folds());
     }
 
     /// Locks the rows of a part that an earlier leader prepared.

@@ -10,7 +10,7 @@ use protocol::{Finish, Outcome};
 
 use super::Leader;
 use crate::locks::participant::{Participant, Stage};
-use crate::verbs;
+use crate::verbs::{self, Finishing};
 
 /// Why a leader cannot say that it has every commit up to some time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -23,17 +23,20 @@ pub enum Unsettled {
 }
 
 impl Participant {
-    /// Its ticket, if it has begun to prepare and its outcome is not known here.
+    /// Its ticket, if it is marked or has begun to prepare, and its outcome is not known here.
     fn ticket_in_doubt(&self) -> Option<Ticket> {
         match self.stage() {
-            Stage::Preparing { ticket } | Stage::Prepared { ticket } => Some(ticket),
+            Stage::Preparing { ticket }
+            | Stage::Prepared { ticket }
+            | Stage::Marked { ticket }
+            | Stage::Carried { ticket } => Some(ticket),
             Stage::Writing | Stage::Failed(_) | Stage::Finishing { .. } | Stage::Gone(_) => None,
         }
     }
 }
 
 impl Leader {
-    /// The transactions that have begun to prepare here, and whose outcomes are not known here.
+    /// The transactions that are marked or have begun to prepare here, and whose outcomes are not known here.
     pub fn in_doubt(&self) -> Vec<(TxnId, Ticket)> {
         let locks = self.locks.borrow();
         let in_doubt =
@@ -84,8 +87,9 @@ impl Leader {
         } else {
             base::rare!("shard: an abandoned prepare turns out committed");
         }
-        self.finish_as_recorded((txn, ticket), outcome, recorded)
-            .await;
+        if let Some(finishing) = self.finish_as_recorded((txn, ticket), outcome, recorded) {
+            finishing.conclude(&self).await;
+        }
     }
 
     /// Returns once every commit at or below `through`, which must have been issued, is proposed to
@@ -93,7 +97,20 @@ impl Leader {
     pub async fn settle_through(self: &Rc<Self>, through: Timestamp) -> Result<(), Unsettled> {
         self.migration.await_end().await;
         self.lease_for(through).await;
-        let in_doubt = self.in_doubt().into_iter();
+        let finishing = self.finish_the_committed(self.in_doubt(), through).await?;
+        self.leadership.flush();
+        join_all(finishing.into_iter().map(|it| it.conclude(self))).await;
+        self.fold_through(through).await;
+        Ok(())
+    }
+
+    /// Proposes the commits of all of these that are at or below `through`, which must have been issued.
+    pub(super) async fn finish_the_committed(
+        self: &Rc<Self>,
+        in_doubt: Vec<(TxnId, Ticket)>,
+        through: Timestamp,
+    ) -> Result<Vec<Finishing>, Unsettled> {
+        let in_doubt = in_doubt.into_iter();
         let (txns, tickets): (Vec<_>, Vec<_>) = in_doubt.filter(|(_, it)| it.0 < through).unzip();
         let mut finishes = Vec::new();
         let question = async || self.ask(&tickets, through).await;
@@ -109,11 +126,20 @@ impl Leader {
                 Answer::Forgotten if is_in_doubt() => return Err(Unsettled::Forgotten),
                 Answer::Forgotten | Answer::NotBySnapshot => continue,
             };
-            finishes.push(self.finish_as_recorded((txn, ticket), outcome, recorded));
+            finishes.push(((txn, ticket), outcome));
         }
-        join_all(finishes).await;
-        self.fold_through(through).await;
-        Ok(())
+        let finish = |(whose, outcome)| self.finish_as_recorded(whose, outcome, recorded);
+        Ok(finishes.into_iter().filter_map(finish).collect())
+    }
+
+    /// Sees to the rest of these finishes, which nobody waits for.
+    pub(super) fn conclude_later(self: &Rc<Self>, finishing: Vec<Finishing>) {
+        let leader = self.clone();
+        self.spawn(async move {
+            for finishing in finishing {
+                finishing.conclude(&leader).await;
+            }
+        });
     }
 
     /// Asks the oracle about `tickets`, if there are any.
@@ -124,15 +150,15 @@ impl Leader {
         }
     }
 
-    async fn finish_as_recorded(
+    fn finish_as_recorded(
         self: &Rc<Self>,
         (txn, ticket): (TxnId, Ticket),
         outcome: Outcome,
         recorded: Position,
-    ) {
+    ) -> Option<Finishing> {
         // Behind a fence the oracle may lack decisions, and what is prepared here is evidence of that.
         if self.node.bulletin.is_fenced() {
-            return;
+            return None;
         }
         let finish = Finish {
             txn,
@@ -140,6 +166,6 @@ impl Leader {
             outcome,
             recorded: Some(recorded),
         };
-        verbs::finish_and_conclude(self, finish).await;
+        verbs::finish(self, finish)
     }
 }

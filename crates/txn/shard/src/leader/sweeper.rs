@@ -18,6 +18,8 @@ use crate::locks::participant::{Participant, Stage};
 pub const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// A transaction of which nothing is heard for this long is abandoned.
 const ABANDONED_SWEEPS: u32 = 24;
+/// A mark is lifted after this long. Its coordinator gave up the ticket well before.
+const MARK_SWEEPS: u32 = 50;
 /// A blind transaction has at least this long to reach all of its shards.
 const GENERATION_SWEEPS: u64 = 30;
 
@@ -55,9 +57,17 @@ impl Leader {
         {
             return self.locks.borrow_mut().dismiss(participant, too_old);
         }
+        if let Stage::Marked { ticket } = participant.stage()
+            && participant.count_marked_sweep().is_multiple_of(MARK_SWEEPS)
+        {
+            self.spawn(self.clone().lift_mark(participant.clone(), ticket));
+        }
         let is_hasty = base::planted!("abandon-a-slow-client");
         if !participant.is_silent_beyond(if is_hasty { 2 } else { ABANDONED_SWEEPS }) {
             return;
+        }
+        if base::planted!("sweep-a-mark-without-the-oracle") {
+            participant.unmark();
         }
         match participant.stage() {
             Stage::Writing | Stage::Failed(_) => {
@@ -65,7 +75,10 @@ impl Leader {
                 let mut locks = self.locks.borrow_mut();
                 locks.dismiss(participant, Refusal::LocksLost);
             }
-            Stage::Preparing { ticket } | Stage::Prepared { ticket } => {
+            Stage::Preparing { ticket }
+            | Stage::Prepared { ticket }
+            | Stage::Marked { ticket }
+            | Stage::Carried { ticket } => {
                 self.spawn(self.clone().settle_abandoned(participant.txn, ticket));
             }
             Stage::Finishing { .. } | Stage::Gone(_) => {}
@@ -92,20 +105,25 @@ impl Leader {
 
     /// Each eviction hands the row to the next in its queue, who is evicted in turn. A holder that is
     /// committing is left to finish.
-    pub fn evict_blockers(&self, waiter: &Participant) {
+    pub fn evict_blockers(self: &Rc<Self>, waiter: &Participant) {
         let waited = || SWEEP_EVERY * waiter.waiting.sweeps();
         if waiter.waiting.evicts_after().is_none_or(|it| waited() < it)
             || base::planted!("let-a-holder-put-off-a-revocation")
         {
             return;
         }
-        let mut locks = self.locks.borrow_mut();
-        let may_evict = |holder: &&Rc<Participant>| waiter.may_evict(holder);
-        while let Some(holder) = (locks.awaited_by(waiter).into_iter())
-            .find_map(|txn| locks.participant(txn).filter(may_evict).cloned())
-        {
+        let mut asked = Vec::new();
+        let next = |asked: &[TxnId]| {
+            let locks = self.locks.borrow();
+            let holders = locks.awaited_by(waiter).into_iter();
+            let mut holders = holders.filter_map(|txn| locks.participant(txn));
+            (holders.find(|it| waiter.may_evict(it) && !asked.contains(&it.txn))).cloned()
+        };
+        while let Some(holder) = next(&asked) {
             base::rare!("shard: a holder is evicted");
-            locks.dismiss(&holder, Refusal::LocksLost);
+            if !self.evict(&holder) {
+                asked.push(holder.txn);
+            }
         }
     }
 

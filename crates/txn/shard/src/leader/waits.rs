@@ -145,7 +145,7 @@ impl Leader {
         }
     }
 
-    fn break_deadlock(&self, victim: Victim) {
+    fn break_deadlock(self: &Rc<Self>, victim: Victim) {
         let Some(waiter) = self.locks.borrow().participant(victim.waiter).cloned() else {
             return;
         };
@@ -166,7 +166,8 @@ impl Leader {
             let evicts = waiter.waiting.evicts_after().is_some();
             match locks.participant(victim.holder).cloned() {
                 Some(holder) if evicts && waiter.may_evict(&holder) => {
-                    locks.dismiss(&holder, Refusal::LocksLost);
+                    drop(locks);
+                    self.evict(&holder);
                 }
                 _ => locks.turn_away(&waiter, Refusal::Deadlock),
             }

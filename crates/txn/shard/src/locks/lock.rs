@@ -77,6 +77,11 @@ impl Lock {
         }
     }
 
+    /// Whether it is an escrow, which only the log can empty.
+    pub fn is_escrow(&self) -> bool {
+        self.shared().is_some()
+    }
+
     pub fn as_seen_by(&self, reader: Caller) -> Option<Uncommitted> {
         let Caller { txn, snapshot, .. } = reader;
         let (committed, prepared) = match &self.holders.hold {

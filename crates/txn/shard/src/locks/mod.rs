@@ -239,6 +239,7 @@ impl Locks {
         (retry, want): (&Rc<Participant>, Want),
     ) -> Option<Held> {
         base::rare!("shard: a retry takes over a lock");
+        earlier.unmark();
         earlier.enter(Stage::Failed(Refusal::LocksLost));
         if earlier.holdings.adds_to(key) {
             self.keep_additions(earlier, key, 0);
@@ -342,7 +343,7 @@ impl Locks {
         }
     }
 
-    /// Forgets a participant that has nothing in the log, and releases all that it holds.
+    /// Forgets a participant that has nothing in the log and no mark, and releases all that it holds.
     pub fn dismiss(&mut self, participant: &Rc<Participant>, why: Refusal) {
         if matches!(participant.stage(), Stage::Gone(_)) {
             return;

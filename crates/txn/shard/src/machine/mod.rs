@@ -6,6 +6,7 @@
 //! It builds on `mvcc` and `locks`. It must not know the leader, the replica or the data node.
 
 pub mod arrivals;
+pub mod carried;
 pub mod decisions;
 pub mod handover_state;
 pub mod holding;
@@ -32,6 +33,7 @@ use smallvec::SmallVec;
 use storage::{Batch, DiskError, Space, View};
 use types::Increment;
 
+use self::carried::CarriedCommits;
 use self::decisions::{home_of, store_decision};
 use self::handover_state::{HandoverState, RetiredTerms};
 use self::holding::{Holding, Step};
@@ -44,8 +46,8 @@ use crate::mvcc::bounds::Bounds;
 use crate::mvcc::jumps::CounterMove;
 use crate::mvcc::part::{Fold, PartId};
 use crate::mvcc::prefixes::{
-    BOUNDS, FORCED_RECOVERIES, HOLDING, LAST_COMMIT, LEASE, MET, MET_EARLIER, ORACLE_POSITION,
-    PART, PIECE, PURGE, RESOLVED, RETAINED_ROWS, SUCCESSIONS, TICKET_CUTOFF,
+    BOUNDS, CARRIED, FORCED_RECOVERIES, HOLDING, LAST_COMMIT, LEASE, MET, MET_EARLIER,
+    ORACLE_POSITION, PART, PIECE, PURGE, RESOLVED, RETAINED_ROWS, SUCCESSIONS, TICKET_CUTOFF,
 };
 use crate::mvcc::spills::{Spills, Undo};
 use crate::mvcc::versions::RowWrite;
@@ -116,6 +118,11 @@ pub enum Command {
     MoveCounter(Box<CounterMove>),
     /// Followed by the oracles' successions, as the primary that is about to be met has them. From cluster version 8.
     Successions,
+    /// Whether leaders may mark rows from here on. From cluster version 8.
+    MayCarry(bool),
+    /// Every part of the carried commit that has this timestamp is earlier in the log, and none is
+    /// finished yet. From cluster version 8.
+    Carried(Timestamp),
 }
 
 /// A primary oracle whose log had every decision on which the shard had acted.
@@ -191,6 +198,8 @@ pub struct Replicated {
     pub last_commit: Timestamp,
     /// See [`crate::resolved`].
     pub resolved: Timestamp,
+    /// `None` until one of its leaders has been asked to mark rows.
+    pub carried: Option<CarriedCommits>,
     pub bounds: Bounds,
     /// No ticket below this may prepare here.
     pub ticket_cutoff: Timestamp,
@@ -267,6 +276,7 @@ impl Replicated {
             lease: Timestamp::ZERO,
             last_commit: Timestamp::ZERO,
             resolved: Timestamp::ZERO,
+            carried: None,
             bounds: Bounds::default(),
             ticket_cutoff: Timestamp::ZERO,
             oracle_position: None,
@@ -301,6 +311,9 @@ impl Replicated {
         }
         if let Some(resolved) = store.get(self.group, Space::State, &[RESOLVED])? {
             self.resolved = codec::decode(&resolved)?;
+        }
+        if let Some(carried) = store.get(self.group, Space::State, &[CARRIED])? {
+            self.carried = Some(codec::decode(&carried)?);
         }
         if let Some(holding) = store.get(self.group, Space::State, &[HOLDING])? {
             self.holding = codec::decode(&holding)?;
@@ -370,6 +383,9 @@ impl Replicated {
         batch.put(group, Space::State, &[&[LAST_COMMIT]], &[&last_commit]);
         let resolved = codec::encode(&self.resolved);
         batch.put(group, Space::State, &[&[RESOLVED]], &[&resolved]);
+        if let Some(carried) = self.carried.as_ref().map(codec::encode) {
+            batch.put(group, Space::State, &[&[CARRIED]], &[&carried]);
+        }
         let holding = codec::encode(&self.holding);
         batch.put(group, Space::State, &[&[HOLDING]], &[&holding]);
         let bounds = codec::encode(&self.bounds);
@@ -419,13 +435,7 @@ impl Replicated {
         let head = codec::take(&mut command)?;
         self.take_note_of(&head);
         match head {
-            Command::Lease(until) => {
-                self.lease = self.lease.max(until);
-                // Someone is serving, so this is only in the way.
-                if !base::planted!("restore-an-old-handover-state") {
-                    self.handover_state = Default::default();
-                }
-            }
+            Command::Lease(until) => self.extend_lease(until),
             Command::HandoverState { .. } => self.handover_state = Default::default(),
             Command::HandOver { offset } => self.add_to_handover_state(offset, command),
             Command::Retire {
@@ -472,10 +482,20 @@ impl Replicated {
             Command::Undo(undo) => self.undo(undo, batch),
             Command::KeepTail => self.is_tail_wanted = true,
             Command::Resolve(through) => self.resolve(through),
+            Command::MayCarry(may) => self.carried.get_or_insert_default().may_carry = may,
+            Command::Carried(at) => self.carried.get_or_insert_default().logged.push(at),
             Command::RollBack(step) => self.roll_back(group, step, batch),
             Command::Split(step) => self.apply_step(step, batch)?,
         }
         Ok(())
+    }
+
+    fn extend_lease(&mut self, until: Timestamp) {
+        self.lease = self.lease.max(until);
+        // Someone is serving, so this is only in the way.
+        if !base::planted!("restore-an-old-handover-state") {
+            self.handover_state = Default::default();
+        }
     }
 
     fn meet(&mut self, met: Option<Met>) {
@@ -485,6 +505,9 @@ impl Replicated {
 
     fn resolve(&mut self, through: Timestamp) {
         self.resolved = self.resolved.max(through);
+        if let Some(carried) = &mut self.carried {
+            carried.logged.retain(|at| *at > through);
+        }
         if let Some(tail) = &mut self.tail {
             tail.seal(self.resolved);
         }
@@ -502,6 +525,10 @@ impl Replicated {
         self.apply(&whole.ok_or(Misfit::Diverged(self.group))?, batch)
     }
 
+    pub fn may_carry(&self) -> bool {
+        self.carried.as_ref().is_some_and(|it| it.may_carry)
+    }
+
     pub fn has_pieces(&self) -> bool {
         !self.pieces.is_empty()
     }
@@ -515,6 +542,7 @@ impl Replicated {
                 | Command::Met(_)
                 | Command::Resolve(_)
                 | Command::KeepTail
+                | Command::MayCarry(_)
         );
         if let Command::Decide(_, outcome) | Command::Finish(_, outcome) = command
             && let Outcome::Committed(at) = outcome

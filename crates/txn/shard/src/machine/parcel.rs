@@ -76,6 +76,8 @@ pub enum Item<'a> {
     /// Follows the split state: the parent's resolved timestamp.
     Resolved(Timestamp),
     Met(Box<super::Met>),
+    /// Follows the split state, if the parent has carried commits. From cluster version 8.
+    Carried(super::carried::CarriedCommits),
 }
 
 impl Item<'_> {

@@ -44,6 +44,7 @@ impl Replicated {
             straddling: _,
             has_inherited_meeting: _,
             resolved,
+            carried,
             forced_recoveries,
             parts,
             group: _,
@@ -80,6 +81,11 @@ impl Replicated {
         list(&Item::Tickets(*ticket_cutoff, *oracle_position));
         list(&Item::Resolved(*resolved));
         met.iter().for_each(|it| list(&Item::Met(Box::new(*it))));
+        if let Some(carried) = carried
+            && !base::planted!("split-without-carried-commits")
+        {
+            list(&Item::Carried(carried.clone()));
+        }
         for (id, part) in parts {
             if let Some(share) = share(&part.bytes, slots)?
                 && !base::planted!("split-without-prepared-rows")
@@ -183,6 +189,7 @@ impl Replicated {
                 }
                 Item::Part(id, part) => self.keep_part(id, part),
                 Item::Met(met) => (self.met, self.has_inherited_meeting) = (Some(*met), true),
+                Item::Carried(carried) => self.carried = Some(carried),
                 Item::Resolved(through) => self.resolved = through,
                 Item::ForciblyRecovered(times) => self.forced_recoveries = times,
                 Item::Tickets(cutoff, position) => {

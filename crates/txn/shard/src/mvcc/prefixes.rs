@@ -2,6 +2,7 @@
 
 pub const BOUNDS: u8 = b'b';
 pub const RETAINED_ROWS: u8 = b'k';
+pub const CARRIED: u8 = b'a';
 pub const DECISION: u8 = b'd';
 pub const FINGERPRINT: u8 = b'f';
 pub const HOLDING: u8 = b's';

@@ -42,7 +42,7 @@ impl Replica {
     /// A recovery that has noted it needs to be told no more.
     pub fn lacks_outcome(&self) -> bool {
         let incarnation = self.node.bulletin.incarnation();
-        self.leader().is_some_and(|it| it.lost_outcome.0.get())
+        self.any_leader().is_some_and(|it| it.lost_outcome.0.get())
             && !incarnation.is_some_and(|it| it.last_copies.contains_key(&self.shard.into()))
     }
 }

@@ -72,8 +72,9 @@ impl Replica {
                 .report_position(leader.group(), leader.leadership.applied())
                 .await;
         }
-        // A commit at or below `now` had prepared everywhere before that was issued.
-        let has_parts = self.state.borrow().oldest_prepared().is_some();
+        // A commit at or below `now` was prepared or marked everywhere before that was issued.
+        let has_parts = self.state.borrow().oldest_prepared().is_some()
+            || leader.carrying.is_on() && !base::planted!("resolve-past-a-mark");
         if has_parts && !base::planted!("resolve-past-prepared-rows") {
             leader.settle_through(now).await.ok()?;
         } else if !base::planted!("resolve-though-deposed") {
@@ -91,6 +92,7 @@ impl Replica {
             leader.log_oracle_position(heard);
         }
         leader.log(&Command::Resolve(now)).await.ok()?;
+        leader.release_carried_rows(now);
         self.readers.wake();
         Some(())
     }

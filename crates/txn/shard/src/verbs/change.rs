@@ -387,7 +387,11 @@ impl Writer<'_> {
     }
 
     /// What a change that would have to wait comes to, if no holder of the row can alter that.
-    pub(super) fn foregone(&self, key: &Key, change: &Change) -> Result<Option<Written>, Refusal> {
+    pub(super) async fn foregone(
+        &self,
+        key: &Key,
+        change: &Change,
+    ) -> Result<Option<Written>, Refusal> {
         let leader = self.leader;
         match change {
             _ if self.write_basis == WriteBasis::Blind => Ok(None),
@@ -425,14 +429,32 @@ impl Writer<'_> {
                     }
                     caller.snapshot = Timestamp(u64::MAX - 1);
                 }
-                let is_unmatched = match leader.find(caller, &leader.visibility(caller), key)? {
+                let found = leader.find(caller, &leader.visibility(caller), key)?;
+                let is_unmatched = match found {
                     Found::Certain(Some(row)) => matches_cheaply(change, &row)? == Some(false),
                     Found::Certain(None) => true,
-                    Found::InDoubt(_) => false,
+                    Found::InDoubt(doubt) => {
+                        let fails = |row| matches!(matches_cheaply(change, &row), Ok(Some(false)));
+                        doubt.before.is_none_or(fails) && self.is_writer_running(key).await?
+                    }
                 };
                 Ok(is_unmatched.then_some(Written::Unmatched))
             }
         }
+    }
+
+    /// Whether a row is in doubt only by the mark of a writer that has yet to commit. That may run for
+    /// long, and must hold up no change that its row as it was would not match.
+    async fn is_writer_running(&self, key: &Key) -> Result<bool, Refusal> {
+        let writer = || self.leader.locks.borrow().get(key)?.sole_writer().cloned();
+        let Some(writer) = writer().filter(|it| it.is_running()) else {
+            return Ok(false);
+        };
+        let marked = std::slice::from_ref(&writer);
+        let is_settled = !base::planted!("wait-for-a-mark-that-cannot-match")
+            && Box::pin(self.leader.settle_marks(marked)).await.is_ok();
+        self.participant.check_writing()?;
+        Ok(is_settled && writer.is_running())
     }
 
     /// Whether `change` is certain to meet a conflict once it has the lock.

@@ -15,7 +15,7 @@ use super::write::{IfLocked, Writer};
 use crate::leader::precedence::{Asking, BRIEF_DEFERRAL, Deferral};
 use crate::locks::footprint::WaitingWrite;
 use crate::locks::participant::{Participant, Stage};
-use crate::locks::{Adding, Escrow, Held, Temper, Want};
+use crate::locks::{Adding, Escrow, Held, Lock, Temper, Want};
 
 pub enum Claim {
     /// With what the transaction had of the row before.
@@ -57,7 +57,7 @@ impl Writer<'_> {
             base::rare!("shard: a late copy of a write would have waited");
             return Err(Refusal::LocksLost);
         }
-        if let Some(written) = self.foregone(key, change)? {
+        if let Some(written) = self.foregone(key, change).await? {
             return Ok(Claim::Settled(written));
         }
         let before = self.leader.locks.borrow().held(self.participant.txn, key);
@@ -119,6 +119,9 @@ impl Writer<'_> {
             }
             (locks.borrow_mut()).queue(participant, key, want, self.temper(change));
             self.leader.evict_blockers(participant);
+            if locks.borrow().get(key).is_some_and(Lock::is_escrow) {
+                self.leader.leadership.flush();
+            }
             let turn = || {
                 let is_granted = !participant.waiting.is_queued();
                 let granted = is_granted.then_some(Ok(Claim::Granted(before)));
@@ -204,8 +207,10 @@ impl Writer<'_> {
             waiter.enter(Stage::Failed(Refusal::LocksLost));
         }
         let is_earlier_run = |holder: &Rc<Participant>| {
-            (holder.txn == predecessor || holder.is_earlier_run_of(retry))
-                && matches!(holder.stage(), Stage::Writing | Stage::Failed(_))
+            // To name a predecessor is its coordinator's word that it will not commit.
+            let is_unmarked = || holder.is_earlier_run_of(retry) && holder.stage().mark().is_none();
+            (holder.txn == predecessor || is_unmarked())
+                && holder.is_running()
                 && !self.leader.has_spilled(holder.txn)
         };
         let blockers = locks.blockers(retry, key, want.mode());

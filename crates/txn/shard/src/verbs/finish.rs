@@ -3,6 +3,8 @@
 //! Until a lock is released, readers ask the oracle about its row, and are told the same outcome. The
 //! locks go as soon as the outcome is proposed to the log, unless it concerns rows that were spilled.
 //! An outcome is that of one ticket, and leaves alone whatever the transaction holds under another.
+//!
+//! Rows that were only [marked](crate::leader::marks) are logged here, just ahead of their outcome.
 
 use std::rc::Rc;
 
@@ -12,6 +14,7 @@ use multiraft::Appended;
 use oracle::Ticket;
 use protocol::{Finish, Mode, Outcome, Refusal};
 
+use super::prepare::log_parts;
 use crate::leader::Leader;
 use crate::locks::participant::{Participant, Stage};
 use crate::locks::{Addition, Keys};
@@ -30,12 +33,7 @@ pub struct Finishing {
 
 /// Returns what is left to do, if the outcome must be logged.
 pub fn finish(leader: &Rc<Leader>, request: Finish) -> Option<Finishing> {
-    let Finish {
-        txn,
-        ticket: _,
-        outcome,
-        recorded,
-    } = request;
+    let txn = request.txn;
     let participant = leader
         .locks
         .borrow()
@@ -46,18 +44,44 @@ pub fn finish(leader: &Rc<Leader>, request: Finish) -> Option<Finishing> {
     if !is_anothers(leader.watches.borrow().ticket_of(txn)) {
         leader.watches.borrow_mut().remove(txn);
     }
+    // A transaction marks rows only under its first ticket, so the outcome of another shows that to be void.
+    if let Some(participant) = &participant
+        && is_anothers(participant.stage().mark())
+    {
+        participant.unmark();
+    }
     if is_anothers(participant.as_ref().and_then(|it| it.stage().ticket())) {
         return None;
     }
     leader.finished.note(txn);
     leader.refusals.forget(txn);
     let participant = participant?;
+    // The oracle's record has the rows of a mark, so nothing depends on how soon they are logged.
+    let is_lazy = participant.stage().mark().is_some();
+    (leader.leadership).lazily(is_lazy, || apply(leader, participant, request))
+}
+
+fn apply(leader: &Rc<Leader>, participant: Rc<Participant>, request: Finish) -> Option<Finishing> {
+    let Finish {
+        txn,
+        ticket: _,
+        outcome,
+        recorded,
+    } = request;
     match participant.stage() {
         Stage::Writing | Stage::Failed(_) => {}
-        Stage::Preparing { ticket } | Stage::Prepared { ticket } => {
+        Stage::Preparing { ticket }
+        | Stage::Prepared { ticket }
+        | Stage::Marked { ticket }
+        | Stage::Carried { ticket } => {
             participant.enter(Stage::Finishing { ticket });
             if let Some(recorded) = recorded {
                 leader.log_oracle_position(recorded);
+            }
+            if let Outcome::Committed(at) = outcome
+                && participant.marked_under().is_some()
+            {
+                log_carried(leader, &participant, ticket, at);
             }
         }
         Stage::Finishing { .. } | Stage::Gone(_) => return None,
@@ -86,6 +110,16 @@ pub fn finish(leader: &Rc<Leader>, request: Finish) -> Option<Finishing> {
         unstored,
         has_spilled,
     })
+}
+
+/// Logs the rows of a commit that the oracle may be carrying, and then that no successor need replay it.
+/// Even one that has since prepared may be carried, by a late copy of its first request to commit.
+fn log_carried(leader: &Rc<Leader>, participant: &Rc<Participant>, ticket: Ticket, at: Timestamp) {
+    leader.carrying.note_use(at);
+    log_parts(leader, participant, ticket, None);
+    if participant.next_part() > 0 {
+        drop(leader.log(&Command::Carried(at)));
+    }
 }
 
 pub async fn finish_and_conclude(leader: &Rc<Leader>, request: Finish) {

@@ -1,19 +1,53 @@
 //! Locks, changes and prepares a blind transaction's rows, all for one message.
 
+use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use oracle::Ticket;
 use protocol::{
-    Caller, Fused, OnConflict, Prepare, Principals, Progress, Refusal, Write, WriteBasis, Written,
+    Caller, Fused, MarkedFused, OnConflict, Prepare, Principals, Progress, Promise, Refusal, Write,
+    WriteBasis, Written,
 };
 
 use super::patience::{Patience, outwait_elders};
-use super::prepare::{Preparing, prepare};
+use super::prepare::{Promising, propose};
 use super::write::{IfLocked, write_rows};
 use crate::leader::Leader;
+use crate::locks::participant::Stage;
 
-pub async fn fused(
+pub async fn fused(leader: Rc<Leader>, request: Fused) -> Promising<Fused, Vec<Written>> {
+    let (written, prepare) = change_rows(&leader, request).await?;
+    let preparing = propose(leader, prepare).await?;
+    Ok(ControlFlow::Continue((written, preparing)))
+}
+
+/// Marks the rows and answers at once, if it may. Its transaction arrives only once, and so does its ticket.
+pub async fn marked_fused(
     leader: Rc<Leader>,
+    MarkedFused(request): MarkedFused,
+) -> Promising<MarkedFused, (Vec<Written>, Progress)> {
+    let (written, prepare) = change_rows(&leader, request).await?;
+    let Prepare {
+        txn,
+        ticket,
+        progress,
+    } = prepare;
+    let participant = leader.resume(txn, progress)?;
+    leader.locks.borrow_mut().prepare_additions(&participant);
+    if let Some(mark) = leader.mark(&participant, Stage::Carried { ticket }) {
+        return Ok(ControlFlow::Break((
+            written,
+            progress,
+            Promise::Carried(mark),
+        )));
+    }
+    let preparing = propose(leader, prepare).await?;
+    Ok(ControlFlow::Continue(((written, progress), preparing)))
+}
+
+/// Returns what it has made of each change, and the prepare that is to follow.
+async fn change_rows(
+    leader: &Rc<Leader>,
     Fused {
         txn,
         seniority,
@@ -21,7 +55,7 @@ pub async fn fused(
         backdated,
         is_batch,
     }: Fused,
-) -> Result<(Vec<Written>, Preparing), Refusal> {
+) -> Result<(Vec<Written>, Prepare), Refusal> {
     leader.fetch_for(txn, &changes).await?;
     // A lone one's backdated locks would be refused once an elder had committed.
     if is_batch || backdated.is_none() {
@@ -30,7 +64,7 @@ pub async fn fused(
         } else {
             Patience::Brief
         };
-        outwait_elders(&leader, (txn, seniority), patience, &changes).await?;
+        outwait_elders(leader, (txn, seniority), patience, &changes).await?;
     }
     let write = Write {
         caller: Caller {
@@ -69,7 +103,7 @@ pub async fn fused(
             )
         }
         None => {
-            let wrote = write_rows(&leader, write, IfLocked::Refuse, backdated, is_batch).await?;
+            let wrote = write_rows(leader, write, IfLocked::Refuse, backdated, is_batch).await?;
             (wrote.progress, wrote.written)
         }
     };
@@ -78,6 +112,5 @@ pub async fn fused(
         ticket: Ticket(txn.start()),
         progress,
     };
-    let ((), preparing) = prepare(leader, request).await?;
-    Ok((written, preparing))
+    Ok((written, request))
 }

@@ -32,14 +32,16 @@ pub use advance::{OpenSequence, advance, retrace};
 pub use attest::attest;
 pub use export::export;
 pub use finish::{Finishing, finish, finish_and_conclude};
-pub use fused::fused;
+pub use fused::{fused, marked_fused};
 pub use holders::holders;
 pub use keep_alive::keep_alive;
-pub use prepare::{Preparing, await_logged, log_changes, prepare};
+pub use prepare::{
+    Preparing, Promising, await_logged, latest_seen, log_changes, prepare, watchers,
+};
 pub use read::{read, read_newest};
 pub use rewind::rewind;
 pub use scan::{MAX_WIDE_PAGES, scan, scan_newest};
 pub use skip::test_locks;
 pub use verify::verify;
 pub use watch::{renew_watch, watch};
-pub use write::write;
+pub use write::{marked_write, write};

@@ -69,6 +69,6 @@ pub async fn outwait_elders(
 fn awaits_its_outcome(holder: &Participant) -> bool {
     matches!(
         holder.stage(),
-        Stage::Preparing { .. } | Stage::Prepared { .. }
+        Stage::Preparing { .. } | Stage::Prepared { .. } | Stage::Carried { .. }
     )
 }

@@ -4,14 +4,16 @@
 //! finds only a prepare in its log refuses, and the coordinator, which has told its client nothing,
 //! aborts.
 
+use std::ops::ControlFlow;
 use std::rc::Rc;
 
 use base::{Key, Timestamp, TxnId};
 use multiraft::Appended;
 use oracle::Ticket;
-use protocol::{Prepare, Prepared, Refusal, Room};
+use protocol::{Prepare, Prepared, Refusal, Room, Verb};
 
 use crate::leader::Leader;
+use crate::locks::RowLocks;
 use crate::locks::participant::{Participant, Stage};
 use crate::machine::{Changes, Command, Part};
 use crate::mvcc::part::PartId;
@@ -27,8 +29,16 @@ pub struct Preparing {
     room: Option<Box<Room>>,
 }
 
-/// Returns once it has proposed. A plain prepare has nothing else to tell its caller.
-pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<((), Preparing), Refusal> {
+/// How far a request for a promise has got: to its whole answer, or to a prepare and the rest of that.
+pub type Promising<V, Rest> = Result<ControlFlow<<V as Verb>::Answer, (Rest, Preparing)>, Refusal>;
+
+/// A plain prepare has nothing else to tell its caller.
+pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Promising<Prepare, ()> {
+    Ok(ControlFlow::Continue(((), propose(leader, request).await?)))
+}
+
+/// Returns once it has proposed.
+pub(super) async fn propose(leader: Rc<Leader>, request: Prepare) -> Result<Preparing, Refusal> {
     let Prepare {
         txn,
         ticket,
@@ -53,6 +63,10 @@ pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<((), Prepar
         }
         resumed => resumed?,
     };
+    // A coordinator takes a new ticket only if it has never asked to commit the one that it had marked.
+    if participant.stage().mark().is_some_and(|it| it != ticket) {
+        participant.unmark();
+    }
     // What is logged here would follow the other ticket's outcome.
     if participant.stage().ticket().is_some_and(|it| it != ticket)
         && !base::planted!("promise-for-another-ticket")
@@ -60,22 +74,20 @@ pub async fn prepare(leader: Rc<Leader>, request: Prepare) -> Result<((), Prepar
         return Err(Refusal::LocksLost);
     }
     let mut entry = None;
-    if let Stage::Writing = participant.stage() {
+    if let Stage::Writing | Stage::Marked { .. } | Stage::Carried { .. } = participant.stage() {
         leader.check_cutoff(txn)?;
         leader.check_ticket(ticket)?;
+        participant.set_marked_under(participant.marked_under().filter(|it| *it == ticket));
         participant.enter(Stage::Preparing { ticket });
         entry = log_changes(&leader, &participant, ticket)?;
     }
-    Ok((
-        (),
-        Preparing {
-            leader,
-            participant,
-            ticket,
-            entry,
-            room,
-        },
-    ))
+    Ok(Preparing {
+        leader,
+        participant,
+        ticket,
+        entry,
+        room,
+    })
 }
 
 impl Preparing {
@@ -116,20 +128,25 @@ impl Preparing {
     }
 }
 
-fn prepared(leader: &Leader, watchers: Vec<Ticket>) -> Prepared {
+/// See [`Prepared::latest_seen`].
+pub fn latest_seen(leader: &Leader) -> Timestamp {
     let served = match base::planted!("ignore-earlier-lease") {
         true => Timestamp::ZERO,
         false => leader.lease.served(),
     };
+    leader.last_commit.get().max(served)
+}
+
+fn prepared(leader: &Leader, watchers: Vec<Ticket>) -> Prepared {
     Prepared {
-        latest_seen: leader.last_commit.get().max(served),
+        latest_seen: latest_seen(leader),
         logged: (leader.group(), leader.leadership.applied()),
         watchers,
     }
 }
 
-/// The others who watch any row that `writer` has prepared.
-fn watchers(leader: &Leader, writer: &Participant, own: Ticket) -> Vec<Ticket> {
+/// The others who watch any row that `writer` has changed.
+pub fn watchers(leader: &Leader, writer: &Participant, own: Ticket) -> Vec<Ticket> {
     let watches = leader.watches.borrow();
     if watches.is_empty() || base::planted!("tell-of-no-watcher") {
         return Vec::new();
@@ -160,6 +177,22 @@ pub fn log_changes(
 ) -> Result<Option<Appended>, Refusal> {
     check_preparing(participant)?;
     leader.locks.borrow_mut().prepare_additions(participant);
+    let is_unlogged = participant.part().is_none();
+    let row_locks = is_unlogged.then(|| leader.locks.borrow().row_locks(participant));
+    let last = log_parts(leader, participant, ticket, row_locks);
+    if last.is_none() {
+        participant.enter(Stage::Prepared { ticket });
+    }
+    Ok(last)
+}
+
+/// Proposes `row_locks`, and what is not yet logged of its additions and writes. Returns the last entry.
+pub(super) fn log_parts(
+    leader: &Rc<Leader>,
+    participant: &Rc<Participant>,
+    ticket: Ticket,
+    row_locks: Option<RowLocks>,
+) -> Option<Appended> {
     let (txn, mut numbers) = (participant.txn, participant.next_part()..);
     let mut last = None;
     let mut log_part = |changes: Changes<(&Key, &RowWrite)>, row_locks| {
@@ -174,7 +207,6 @@ pub fn log_changes(
         number
     };
     let is_unlogged = participant.part().is_none();
-    let row_locks = is_unlogged.then(|| leader.locks.borrow().row_locks(participant));
     let row_locks =
         row_locks.filter(|it| !it.is_empty() && !base::planted!("prepare-without-row-locks"));
     let row_locks = row_locks.map(|it| it.within(leader.node.settings.spill_bytes).into());
@@ -192,10 +224,7 @@ pub fn log_changes(
         let changes = Changes::Writes(locks.writes(txn, &keys));
         participant.note_part(log_part(changes, row_locks));
     }
-    if last.is_none() {
-        participant.enter(Stage::Prepared { ticket });
-    }
-    Ok(last)
+    last
 }
 
 pub async fn await_logged(

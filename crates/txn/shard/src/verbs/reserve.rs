@@ -100,7 +100,7 @@ impl Writer<'_> {
                 return Ok(written);
             }
         }
-        if let Some(written) = self.foregone(key, &change)? {
+        if let Some(written) = self.foregone(key, &change).await? {
             return Ok(written);
         }
         self.take_added_row(key)?;

@@ -19,6 +19,8 @@ pub async fn test_locks(
     request: TestLocks,
 ) -> Result<Vec<Availability>, Refusal> {
     let (caller, mode, search) = (request.caller, request.mode, request.search.as_ref());
+    let wanted = request.keys.iter().map(|key| (key, mode));
+    leader.settle_holders(caller.txn, wanted).await?;
     let asker = Participant::onlooker(caller.txn, request.seniority);
     let mut answers = Vec::with_capacity(request.keys.len());
     for key in &request.keys {
@@ -75,7 +77,7 @@ impl Leader {
     }
 
     /// Whether a transaction committed `version` after `snapshot`.
-    pub(super) fn is_later(&self, version: &Version, snapshot: Timestamp) -> bool {
+    pub fn is_later(&self, version: &Version, snapshot: Timestamp) -> bool {
         let spills = self.spills.borrow();
         !spills.is_open(base::TxnId(version.committed))
             && spills.commit_of(version.committed) > snapshot

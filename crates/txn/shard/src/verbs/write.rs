@@ -12,8 +12,8 @@ use std::time::Duration;
 use base::{Instant, Key, Phase, Timestamp, TxnId, effort};
 use futures_lite::future::or;
 use protocol::{
-    Backdated, Caller, Change, OnConflict, Progress, ReadViews, Refusal, Savepoint, Search, Write,
-    WriteBasis, Written, Wrote,
+    Backdated, Caller, Change, Mark, MarkedWrite, OnConflict, Progress, ReadViews, Refusal,
+    Savepoint, Search, Write, WriteBasis, Written, Wrote,
 };
 
 use crate::disk_room::IfFull;
@@ -60,8 +60,39 @@ pub(super) struct Writer<'a> {
 }
 
 pub async fn write(leader: Rc<Leader>, request: Write) -> Result<Wrote, Refusal> {
+    let impatient = request
+        .changes
+        .iter()
+        .filter_map(|(key, change)| match change {
+            Change::Lock(lock) if !lock.if_held.waits() => Some((key, lock.mode)),
+            _ => None,
+        });
+    leader.settle_holders(request.caller.txn, impatient).await?;
     let if_locked = IfLocked::Wait(request.on_conflict);
     write_rows(&leader, request, if_locked, None, false).await
+}
+
+pub async fn marked_write(
+    leader: Rc<Leader>,
+    MarkedWrite {
+        ticket,
+        write: request,
+    }: MarkedWrite,
+) -> Result<(Wrote, Option<Mark>), Refusal> {
+    // A successor then knows that the ticket may have been here.
+    leader.lease_for(ticket.0).await;
+    let txn = request.caller.txn;
+    let wrote = write(leader.clone(), request).await?;
+    // It may be only a copy, which a later request has overtaken.
+    let is_latest = |it: &Rc<Participant>| it.writes() == wrote.progress.writes;
+    let participant = leader.locks.borrow().participant(txn).cloned();
+    let mark = participant
+        .filter(|it| {
+            it.state().lock_incarnation == wrote.progress.lock_incarnation && is_latest(it)
+        })
+        .filter(|it| leader.admit_ticket(it, ticket))
+        .and_then(|it| leader.mark(&it, Stage::Marked { ticket }));
+    Ok((wrote, mark))
 }
 
 pub async fn write_rows(

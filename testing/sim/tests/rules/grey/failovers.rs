@@ -10,10 +10,15 @@ use crate::stage::{MILLISECOND, SECOND, prove};
 /// A witness rests for this long between two commits.
 const REST: Duration = Duration::from_millis(40);
 
+/// Twelve runs commit in two phases, and six more have their commits carried.
 fn commits_resume_within(ms: u32, choose: fn(&Scene) -> Member, strike: fn(&Member)) {
     let gaps = std::cell::RefCell::new(Vec::new());
-    for seed in 0..12 {
-        tell(seed, &layout(4, 8), None, async |scene| {
+    for seed in 0..18 {
+        let mut layout = layout(4, 8);
+        if seed >= 12 {
+            layout.settings.oracle.carried_bytes_per_second = oracle::CARRIED_BYTES_PER_SECOND;
+        }
+        tell(seed, &layout, None, async |scene| {
             let since = scene.witnesses.now();
             strike(&choose(scene));
             scene.sim.sleep(2 * SECOND).await;

@@ -1,11 +1,15 @@
 //! Rolling upgrades under load. A node that reports a narrower range of versions stands for the last release.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use base::{ClusterVersion, VersionRange, probe};
 use futures_lite::future::or;
 use futures_util::future::join;
 use node::{Finalized, Role, UpgradeError};
+use rpc::Label;
 use sim::{Cluster, Layout, Member};
-use simhost::Sim;
+use simhost::{Fate, Sim};
 
 use super::{SOME_COMMITS, under_load_on};
 use crate::stage::{MILLISECOND, SECOND, prove};
@@ -76,6 +80,30 @@ fn a_cluster_serves_while_it_is_upgraded_taken_back_upgraded_again_and_finalized
             trial.await_commits(SOME_COMMITS).await;
         };
         or(upgrade, watch(sim, cluster)).await;
+    });
+}
+
+#[test]
+fn no_row_is_marked_until_an_upgrade_is_finalized() {
+    let mut layout = founded_by_the_last_release();
+    layout.settings.oracle.carried_bytes_per_second = oracle::CARRIED_BYTES_PER_SECOND;
+    under_load_on(&layout, &[], async |_, trial| {
+        let (cluster, marks) = (&trial.cluster, Rc::new(Cell::new(0)));
+        let counter = marks.clone();
+        cluster.network.intercept(move |frame| {
+            let is_new =
+                |label: &Label| matches!(label, Label::Request(it, _) if it.plain() != *it);
+            counter.set(counter.get() + rpc::labels(frame.bytes).filter(is_new).count());
+            Fate::Deliver
+        });
+        for member in cluster.members() {
+            restart_with(NEW, cluster, member).await;
+        }
+        trial.await_commits(SOME_COMMITS).await;
+        assert_eq!(marks.get(), 0);
+        cluster.admin().finalize().await.unwrap();
+        trial.await_commits(SOME_COMMITS).await;
+        assert!(marks.get() > 0);
     });
 }
 

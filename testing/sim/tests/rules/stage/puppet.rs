@@ -8,9 +8,9 @@ use std::time::Duration;
 use base::{KeySpan, Timestamp, TxnId};
 use oracle::{Answer, Decision, Ticket, Verdict};
 use protocol::{
-    Aim, Caller, Change, Finish, Found, Fused, KEEP_ALIVE_EVERY, KeepAlive, Mode, OnConflict,
-    Outcome, PackedSelection, Prepare, Principals, Progress, Read, Refusal, Route, Rows, Scan,
-    ToShard, Watch, Watched, Write, WriteBasis,
+    Aim, Caller, Change, Finish, Found, Fused, KEEP_ALIVE_EVERY, KeepAlive, Mark, MarkedFused,
+    MarkedWrite, Mode, OnConflict, Outcome, PackedSelection, Prepare, Principals, Progress,
+    Promise, Read, Refusal, Route, Rows, Scan, ToShard, Watch, Watched, Write, WriteBasis,
 };
 use sim::Member;
 use types::{
@@ -175,6 +175,55 @@ impl<'a> Puppet<'a> {
 
     pub async fn add(&self, account: Account, amount: i64) -> Result<(), Refusal> {
         self.send(account, self.write(&[(account, amount)])).await
+    }
+
+    /// The same write, asking for a mark.
+    pub fn marked(&self, write: Write) -> MarkedWrite {
+        let ticket = self.ticket();
+        MarkedWrite { ticket, write }
+    }
+
+    /// Sends a write that asks for a mark, and returns whether it has got one.
+    pub async fn send_marked(&self, account: Account, write: Write) -> bool {
+        let (wrote, mark) = self.bank.call(account, self.marked(write)).await.unwrap();
+        self.note_mark(account, wrote.progress, mark)
+    }
+
+    /// Changes the row under its lock, and must get a mark.
+    pub async fn add_marked(&self, account: Account, amount: i64) {
+        let write = self.write(&[(account, amount)]);
+        assert!(self.send_marked(account, write).await, "it is not marked");
+    }
+
+    /// Adds to the row beside others, as a blind transaction, and must get a mark.
+    pub async fn add_carried(&self, account: Account, amount: i64) {
+        let request = MarkedFused(self.fused(account, amount));
+        let (_, progress, Promise::Carried(mark)) = self.bank.call(account, request).await.unwrap()
+        else {
+            panic!("it is not marked");
+        };
+        self.note_mark(account, progress, Some(mark));
+    }
+
+    /// Takes in a shard's answer in place of its last, and returns whether that has a mark.
+    pub fn note_mark(&self, account: Account, progress: Progress, mark: Option<Mark>) -> bool {
+        (self.progress.borrow_mut()).insert(first_of_shard(account), progress);
+        let (mut decision, group) = (self.decision.borrow_mut(), self.bank.group(account));
+        decision.carried.retain(|it| it.tenure.shard != group);
+        let Some(mark) = mark else {
+            return false;
+        };
+        decision.above = decision.above.max(mark.latest_seen);
+        decision.watchers.extend(mark.watchers);
+        decision.carried.push(mark.carried);
+        true
+    }
+
+    /// Leaves its marks out of its next request to commit. Returns the request as it was.
+    pub fn withdraw_marks(&self) -> Decision {
+        let earlier = self.decision.borrow().clone();
+        self.decision.borrow_mut().carried.clear();
+        earlier
     }
 
     pub async fn prepare(&self, account: Account) -> Result<(), Refusal> {

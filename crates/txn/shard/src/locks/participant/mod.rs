@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use base::prefetch::prefetch;
 use base::{Signal, Slot, TableId, Timestamp, TxnId};
+use oracle::Ticket;
 use protocol::{
     Caller, Edit, Effect, LockIncarnation, Principals, Progress, Refusal, Write, WriteBasis,
     Written,
@@ -33,6 +34,11 @@ pub struct Participant {
     pub waiting: Waiting,
     /// The number of the part that holds its writes and row locks, once that is on its way to the log.
     part: Cell<Option<u32>>,
+    /// The ticket under which its rows have been marked here, even if they no longer are. The oracle may
+    /// hold them under that.
+    marked_under: Cell<Option<Ticket>>,
+    /// For how many sweeps it has been [marked](Stage::Marked).
+    marked_sweeps: Cell<u32>,
     /// What else holds locks for its session, as its latest request said.
     companions: RefCell<Option<Arc<[TxnId]>>>,
     /// The principals whom that request may evict, unless it may evict anyone.
@@ -62,6 +68,8 @@ impl Participant {
             holdings: Holdings::default(),
             waiting: Waiting::default(),
             part: Cell::default(),
+            marked_under: Cell::default(),
+            marked_sweeps: Cell::default(),
             companions: RefCell::default(),
             evictable: RefCell::default(),
             copies: Cell::default(),
@@ -101,6 +109,9 @@ impl Participant {
             // These are handed over by the lock table, and by the log.
             holdings: _,
             part: _,
+            // The next leader takes these from its stage, and from the oracle.
+            marked_under: _,
+            marked_sweeps: _,
             // A request that was under way is sent again, and waits afresh.
             waiting: _,
             companions: _,
@@ -122,7 +133,10 @@ impl Participant {
             _ if state.writes == 0 => return None,
             Stage::Preparing { ticket } | Stage::Prepared { ticket } => Stage::Preparing { ticket },
             Stage::Finishing { .. } | Stage::Gone(_) => return None,
-            stage @ (Stage::Writing | Stage::Failed(_)) => stage,
+            stage @ (Stage::Writing
+            | Stage::Failed(_)
+            | Stage::Marked { .. }
+            | Stage::Carried { .. }) => stage,
         };
         Some(TxnState {
             stage,
@@ -145,7 +159,9 @@ impl Participant {
         let TxnState { stage, writes, .. } = self.state.replace(handed);
         let next = self.stage();
         let is_sound = match stage {
-            Stage::Writing => next.is_running() || matches!(next, Stage::Preparing { .. }),
+            Stage::Writing => {
+                next.is_running() || matches!(next, Stage::Preparing { .. } | Stage::Carried { .. })
+            }
             // It has parts in the log, so it cannot be writing still.
             Stage::Prepared { .. } => matches!(next, Stage::Preparing { .. }),
             _ => false,
@@ -156,6 +172,7 @@ impl Participant {
             self.txn
         );
         self.is_interactive.set(next.is_running());
+        self.marked_under.set(next.mark());
         self.silent_sweeps.set(0);
     }
 
@@ -171,8 +188,33 @@ impl Participant {
             "{:?}: {stage:?} to {next:?}",
             self.txn
         );
+        self.marked_under.update(|earlier| next.mark().or(earlier));
         *stage = next;
         self.changed.notify();
+    }
+
+    /// Ends its being [marked](Stage::Marked), if it is. Its coordinator or the oracle must have shown
+    /// that it will not commit on that promise.
+    pub fn unmark(&self) {
+        if matches!(self.stage(), Stage::Marked { .. }) {
+            self.enter(Stage::Writing);
+        }
+    }
+
+    /// The ticket under which the oracle may hold its rows.
+    pub fn marked_under(&self) -> Option<Ticket> {
+        self.marked_under.get()
+    }
+
+    /// Says under which ticket the oracle holds its rows, or that it never will.
+    pub fn set_marked_under(&self, ticket: Option<Ticket>) {
+        self.marked_under.set(ticket);
+    }
+
+    /// Counts a sweep in which it is marked, and returns how many there have been.
+    pub fn count_marked_sweep(&self) -> u32 {
+        self.marked_sweeps.update(|sweeps| sweeps + 1);
+        self.marked_sweeps.get()
     }
 
     /// Whether it has yet to begin to commit.
@@ -182,7 +224,7 @@ impl Participant {
 
     pub fn check_writing(&self) -> Result<(), Refusal> {
         match &self.state().stage {
-            Stage::Writing => Ok(()),
+            Stage::Writing | Stage::Marked { .. } => Ok(()),
             Stage::Failed(why) | Stage::Gone(why) => Err(why.clone()),
             _ => Err(Refusal::LocksLost),
         }
@@ -197,12 +239,11 @@ impl Participant {
     /// One of its changes as a reader must heed it, unless it is sure to commit above the reader's
     /// snapshot: it commits above its ticket, and above any snapshot read before it prepared.
     pub fn edit_for(&self, snapshot: Timestamp, effect: impl FnOnce() -> Effect) -> Option<Edit> {
-        let ticket = match self.state().stage {
-            Stage::Preparing { ticket }
-            | Stage::Prepared { ticket }
-            | Stage::Finishing { ticket } => ticket,
-            Stage::Writing | Stage::Failed(_) | Stage::Gone(_) => return None,
-        };
+        let stage = &self.state().stage;
+        if base::planted!("read-past-a-mark") && stage.mark().is_some() {
+            return None;
+        }
+        let ticket = stage.ticket()?;
         (ticket.0 < snapshot && !base::planted!("skip-prepared-row")).then(|| Edit {
             ticket,
             effect: effect(),
@@ -316,7 +357,11 @@ impl Participant {
     }
 
     /// Makes the request that leads to `progress` the running one, unless a copy of it has run.
+    /// A coordinator that sends a further request has given up the promise of the last.
     pub fn begin(&self, progress: Progress) -> bool {
+        if progress.writes > self.writes() || base::planted!("unmark-for-a-late-copy") {
+            self.unmark();
+        }
         let TxnState {
             writes, last_write, ..
         } = &mut *self.state.borrow_mut();
@@ -411,8 +456,6 @@ impl Participant {
 
 #[cfg(test)]
 mod tests {
-    use oracle::Ticket;
-
     use super::*;
 
     const TXN: TxnId = TxnId(Timestamp(1));

@@ -1,0 +1,117 @@
+//! The promises that a running transaction has had with the answers to its writes, for a carried commit.
+//!
+//! It takes a ticket at its first write, and each shard marks its rows and sends them back. If every shard's
+//! last answer came with such a promise, COMMIT goes straight to the oracle. Otherwise that ticket is never
+//! shown to the oracle, and the transaction commits in two phases under a new one.
+
+use std::time::Duration;
+
+use base::{ClusterVersion, Instant, Key, SlotRange};
+use oracle::Ticket;
+use protocol::{Change, MAX_MARKED_ROWS, Mark, Progress};
+
+use crate::coordinator::Shared;
+use crate::transaction::Reach;
+use crate::{Isolation, Transaction};
+
+/// An older ticket is given up, well before a shard would have it aborted to lift its marks.
+const TICKET_LIFE: Duration = Duration::from_secs(1);
+
+pub(crate) enum Marks {
+    /// It has sent no write, and its commit may be carried.
+    Unbegun,
+    Gathering(Box<Promises>),
+    /// It will commit in two phases.
+    Forgone,
+}
+
+pub(crate) struct Promises {
+    pub ticket: Ticket,
+    /// When it is given up.
+    expiry: Instant,
+    /// The slots of each route to which the ticket has been sent, and the last answer from there.
+    shares: Vec<(SlotRange, Option<(Progress, Mark)>)>,
+}
+
+impl Shared {
+    /// Whether the next transaction should be carried. Each call draws on the oracle's budget.
+    pub(crate) fn wants_marks(&self) -> bool {
+        self.router.cluster_version() >= ClusterVersion::V8 && self.oracle.wants_rows()
+    }
+}
+
+impl Promises {
+    /// Each range of slots that has been written, with its promise.
+    pub fn into_marks(self) -> impl Iterator<Item = (SlotRange, Mark)> {
+        (self.shares.into_iter()).filter_map(|(slots, answer)| Some((slots, answer?.1)))
+    }
+}
+
+impl Transaction {
+    /// Gives up its marks if `changes` are too many for them. Otherwise takes a ticket, if they are its first.
+    pub(crate) fn review_marks(&mut self, changes: &[(Key, Change)]) {
+        if changes.len() > MAX_MARKED_ROWS || !self.may_be_carried() {
+            self.marks = Marks::Forgone;
+        } else if let Marks::Unbegun = self.marks {
+            let shared = &self.shared;
+            let ticket = shared.wants_marks().then(|| shared.oracle.spare_ticket());
+            self.marks = ticket.flatten().map_or(Marks::Forgone, |ticket| {
+                Marks::Gathering(Box::new(Promises {
+                    ticket,
+                    expiry: shared.host.now() + TICKET_LIFE,
+                    shares: Vec::with_capacity(3),
+                }))
+            });
+        }
+    }
+
+    fn may_be_carried(&self) -> bool {
+        let is_young = match &self.marks {
+            Marks::Gathering(promises) => self.shared.host.now() < promises.expiry,
+            Marks::Unbegun | Marks::Forgone => true,
+        };
+        is_young && self.reach == Reach::Rows && self.isolation != Isolation::Serializable
+    }
+
+    /// Its promises, if they are all that its commit needs.
+    pub(crate) fn take_promises(&mut self) -> Option<Box<Promises>> {
+        let may_be_carried = self.may_be_carried();
+        let Marks::Gathering(promises) = std::mem::replace(&mut self.marks, Marks::Forgone) else {
+            return None;
+        };
+        // A rewind leaves a shard's progress ahead of its promise, and a split divides its slots.
+        let is_promised = |(slots, progress): (SlotRange, Progress)| {
+            let is_latest = |it: &(Progress, Mark)| {
+                it.0 == progress || base::planted!("carry-what-was-rewound")
+            };
+            (promises.shares.iter()).any(|it| it.0 == slots && it.1.as_ref().is_some_and(is_latest))
+        };
+        let is_whole = self.progress.iter().all(is_promised)
+            && promises.shares.len() == self.progress.iter().count();
+        (may_be_carried && is_whole).then_some(promises)
+    }
+}
+
+impl Marks {
+    /// Withdraws the promise of these slots, to which a write is about to go. Returns the ticket for that.
+    pub fn note_sent(&mut self, slots: SlotRange) -> Option<Ticket> {
+        let Self::Gathering(promises) = self else {
+            return None;
+        };
+        match promises.shares.iter_mut().find(|it| it.0 == slots) {
+            Some((_, answer)) => *answer = None,
+            None => promises.shares.push((slots, None)),
+        }
+        Some(promises.ticket)
+    }
+
+    /// A shard that has once declined to mark will not do so later.
+    pub fn note_answer(&mut self, slots: SlotRange, progress: Progress, mark: Option<Mark>) {
+        if let Self::Gathering(promises) = self {
+            match (promises.shares.iter_mut().find(|it| it.0 == slots)).zip(mark) {
+                Some(((_, answer), mark)) => *answer = Some((progress, mark)),
+                None => *self = Self::Forgone,
+            }
+        }
+    }
+}

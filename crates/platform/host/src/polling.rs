@@ -1,87 +1,181 @@
-//! Keeps a busy thread awake between its turns, while the machine has cores to spare.
+//! Keeps a busy thread awake between its turns, while that takes no core from anybody else.
 //!
 //! Waking a thread whose core has gone idle delays the message, and costs its sender an interrupt
-//! between cores, which is dear in a virtual machine. A commit does that at every hop. So a thread
-//! whose last pause was short polls its sockets for a moment before it sleeps.
+//! between cores, which is dear in a virtual machine. A statement does that at every hop. So a thread
+//! polls its sockets for a moment before it sleeps, if all of these hold:
+//!
+//! | condition | judged by |
+//! |---|---|
+//! | it is busy | most of its recent pauses were short, and it has had no lull for a while |
+//! | a core can be spared | it has hardly waited to run, or [some core is idle](crate::idle_cores) |
+//! | its container can afford it | the control group's [quota](crate::quota) |
+//!
+//! See journal/wake-ups.md.
 
 use std::time::{Duration, Instant};
-use std::{fs, thread};
+use std::{fs, mem, thread};
 
-/// The longest that a thread polls after a turn.
-const MAX_POLL: Duration = Duration::from_micros(200);
-/// A thread whose last pause was longer than this is not busy, and sleeps at once.
-const SHORT_PAUSE: Duration = Duration::from_millis(1);
+use crate::{idle_cores, quota};
+
+/// The longest that a thread polls after a turn. A pause is *short* if polling would have bridged it.
+const MAX_POLL: Duration = Duration::from_millis(1);
+/// A short pause earns one credit, up to this many.
+const MAX_CREDITS: u8 = 8;
+/// A long one costs this many. So polling goes on only while two in three end with work.
+const COST_OF_A_LONG_PAUSE: u8 = 2;
 /// An idle node's heartbeats come in bursts, with a lull at least this long between them.
 const LULL: Duration = Duration::from_millis(15);
 /// So a thread is busy only once it has gone this long without one.
 const SUSTAINED: Duration = Duration::from_millis(100);
-/// How long a look at the machine's load stands.
-const LOAD_LIFE: Duration = Duration::from_millis(50);
-/// With fewer cores than this, none can be spared.
-const MIN_CORES: usize = 8;
+/// How often a busy thread judges whether a core can be spared.
+const REVIEW_EVERY: Duration = Duration::from_millis(50);
+/// A thread that waits to run for more than this fraction of the time that it runs is sharing its core.
+const MAX_WAITING_RATIO: f64 = 0.125;
 
 pub struct Poller {
-    cores: usize,
-    is_busy: bool,
+    pace: Pace,
+    /// The verdict of the last review.
+    may_poll: bool,
+    /// When that was, and the thread's times then.
+    last_review: (Instant, Option<ThreadTimes>),
+    /// How long it has polled since.
+    polled: Duration,
+}
+
+/// Tells a busy thread from the lengths of its pauses.
+struct Pace {
+    credits: u8,
     last_lull: Instant,
-    has_spare_cores: bool,
-    next_look: Instant,
+}
+
+/// As the kernel's scheduler counts them, since the thread began.
+#[derive(Clone, Copy)]
+struct ThreadTimes {
+    running: Duration,
+    waiting_to_run: Duration,
 }
 
 impl Poller {
     pub fn new() -> Self {
         Self {
-            cores: thread::available_parallelism().map_or(1, usize::from),
-            is_busy: false,
-            last_lull: Instant::now(),
-            has_spare_cores: false,
-            next_look: Instant::now(),
+            pace: Pace::new(Instant::now()),
+            may_poll: false,
+            last_review: (Instant::now(), None),
+            polled: Duration::ZERO,
         }
     }
 
     /// Pauses until there is work. `sleep` must resolve once `has_work` is true.
     pub async fn pause(&mut self, has_work: impl Fn() -> bool, sleep: impl Future<Output = ()>) {
         let began = Instant::now();
-        if self.is_busy && !has_work() && self.may_poll(began) {
+        if self.pace.is_busy(began) && !has_work() && self.may_poll(began) {
             while !has_work() && began.elapsed() < MAX_POLL {
                 // The kernel often queues a thread that this one has woken behind it, on the same core.
                 thread::yield_now();
                 // The runtime looks at the sockets, and runs whatever they wake.
                 tokio::task::yield_now().await;
             }
+            self.polled += began.elapsed();
         }
         sleep.await;
-        let now = Instant::now();
-        if now - began >= LULL {
-            self.last_lull = now;
-        }
-        self.is_busy = now - began < SHORT_PAUSE && now - self.last_lull >= SUSTAINED;
+        self.pace.note_pause(began, Instant::now());
     }
 
     fn may_poll(&mut self, now: Instant) -> bool {
-        if self.cores >= MIN_CORES && now >= self.next_look {
-            let load = fs::read_to_string("/proc/loadavg").unwrap_or_default();
-            self.has_spare_cores = has_spare_cores(&load, self.cores);
-            self.next_look = now + LOAD_LIFE;
+        if now - self.last_review.0 >= REVIEW_EVERY {
+            self.may_poll = self.review(now);
         }
-        self.has_spare_cores
+        self.may_poll
+    }
+
+    fn review(&mut self, now: Instant) -> bool {
+        let times = ThreadTimes::read();
+        let (then, earlier) = mem::replace(&mut self.last_review, (now, times));
+        let share = |time: Duration| time.div_duration_f64(now - then).min(1.0);
+        let polled = share(mem::take(&mut self.polled));
+        let (has_own_core, running) = earlier.zip(times).map_or((false, 0.0), |(from, to)| {
+            let waiting = share(to.waiting_to_run.saturating_sub(from.waiting_to_run));
+            let running = share(to.running.saturating_sub(from.running));
+            (waiting <= running * MAX_WAITING_RATIO, running)
+        });
+        // Some kernels pack threads that sleep on a few cores, and spread them only once they poll.
+        (has_own_core || idle_cores::claim_one()) && quota::affords(polled, polled + 1.0 - running)
     }
 }
 
-/// Whether a quarter of the cores are idle, by the count of runnable threads in `/proc/loadavg`.
-fn has_spare_cores(load: &str, cores: usize) -> bool {
-    let runnable = || load.split([' ', '/']).nth(3)?.parse::<usize>().ok();
-    runnable().is_some_and(|runnable| runnable <= cores - cores / 4)
+impl Pace {
+    fn new(now: Instant) -> Self {
+        Self {
+            credits: 0,
+            last_lull: now,
+        }
+    }
+
+    fn is_busy(&self, now: Instant) -> bool {
+        self.credits > 0 && now - self.last_lull >= SUSTAINED
+    }
+
+    fn note_pause(&mut self, began: Instant, ended: Instant) {
+        if ended - began >= LULL {
+            self.last_lull = ended;
+        }
+        self.credits = match ended - began < MAX_POLL {
+            true => MAX_CREDITS.min(self.credits + 1),
+            false => self.credits.saturating_sub(COST_OF_A_LONG_PAUSE),
+        };
+    }
+}
+
+impl ThreadTimes {
+    /// `None` if the kernel keeps no such counts.
+    fn read() -> Option<Self> {
+        Self::parse(&fs::read_to_string("/proc/thread-self/schedstat").ok()?)
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let mut times = (text.split(' ')).map(|it| it.parse().ok().map(Duration::from_nanos));
+        Some(Self {
+            running: times.next()?.filter(|it| !it.is_zero())?,
+            waiting_to_run: times.next()??,
+        })
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    /// The share of a second that a thread would poll for, if its pauses went round these microseconds.
+    fn polling_share(pauses: &[u64]) -> f64 {
+        let (start, second) = (Instant::now(), Duration::from_secs(1));
+        let (mut pace, mut now, mut polled) = (Pace::new(start), start, Duration::ZERO);
+        for pause in pauses.iter().cycle().map(|it| Duration::from_micros(*it)) {
+            if now - start >= second {
+                break;
+            } else if pace.is_busy(now) {
+                polled += pause.min(MAX_POLL);
+            }
+            pace.note_pause(now, now + pause);
+            now += pause;
+        }
+        polled.div_duration_f64(second)
+    }
+
     #[test]
-    fn a_machine_that_is_crowded_or_says_nothing_has_no_cores_to_spare() {
-        assert!(has_spare_cores("40.10 9.52 3.00 24/1206 7254\n", 32));
-        assert!(!has_spare_cores("0.10 0.52 3.00 25/1206 7254\n", 32));
-        assert!(!has_spare_cores("", 32));
+    fn a_thread_that_has_only_heartbeats_or_a_trickle_of_requests_never_polls() {
+        assert_eq!(polling_share(&[50, 50, 50, 50, 50, 20_000]), 0.0);
+        assert_eq!(polling_share(&[3000]), 0.0);
+    }
+
+    #[test]
+    fn a_busy_thread_polls_through_an_occasional_wait_for_the_disk() {
+        assert!(polling_share(&[300, 300, 300, 300, 1200]) > 0.8);
+    }
+
+    #[test]
+    fn a_kernel_that_counts_nothing_does_not_pass_for_one_where_no_thread_waits() {
+        assert!(ThreadTimes::parse("0 0 0\n").is_none() && ThreadTimes::parse("").is_none());
+        let times = ThreadTimes::parse("1500 200 7\n").unwrap();
+        assert_eq!(times.waiting_to_run, Duration::from_nanos(200));
     }
 }

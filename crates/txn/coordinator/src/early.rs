@@ -93,9 +93,11 @@ impl Coordinator {
 
 impl Transaction {
     /// Answers a read of that key from `early`, if its snapshot proves it. The caller must see to it
-    /// that nothing else is read at this snapshot.
-    pub fn use_early_row(&mut self, early: EarlyRow) {
-        if proves(&self.snapshot, early.since.catalog, early.lease)
+    /// that nothing else is read at this snapshot. The trip counts as its own, even if that brought no row.
+    pub fn use_early_row(&mut self, early: Option<EarlyRow>) {
+        drop(self.meter.leave_for([]));
+        if let Some(early) = early
+            && proves(&self.snapshot, early.since.catalog, early.lease)
             && self.shared.check_generation(early.since.generation).is_ok()
         {
             self.snapshot.early_row = Some(Rc::new(early));

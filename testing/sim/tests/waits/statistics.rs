@@ -267,3 +267,15 @@ fn a_statement_that_leaves_the_fast_path_says_why() {
         });
     }
 }
+
+#[test]
+fn a_read_that_goes_beside_its_timestamp_counts_its_round_trip() {
+    tell(SCHEMA, async |pair| {
+        for _ in 0..5 {
+            pair.second("SELECT balance FROM accounts WHERE id = 7")
+                .await;
+        }
+        let trips = "SELECT calls, round_trips >= calls FROM ledgerline.statements WHERE query LIKE 'SELECT balance%'";
+        assert_eq!(pair.first(trips).await, "5 t");
+    });
+}

@@ -41,7 +41,7 @@ impl Session {
                     let (row, taken) = zip(row, self.take_snapshot()).await;
                     let row = taken.and(row.map_err(Failure::from))?;
                     let transaction = self.transaction.as_mut().expect("it has a snapshot");
-                    row.into_iter().for_each(|it| transaction.use_early_row(it));
+                    transaction.use_early_row(row);
                     return Ok(Snapshot::Present);
                 }
             }

@@ -1,7 +1,7 @@
 //! What each form of transaction costs a busy cluster, in counts that no machine's speed changes.
 //!
 //! The allocations are those of all the servers and of their simulated disks and network, but not the
-//! clients'. A bound leaves about a third to spare, or a tenth for the log.
+//! clients'. A bound leaves about a third to spare, or a tenth for the log, or a fifth for one statement.
 //! Lower it when you lower the count.
 
 use std::cell::Cell;
@@ -14,6 +14,7 @@ use sim::{Client, Cluster, Layout, Protocol, Request};
 use simhost::Sim;
 
 const CLIENTS: i64 = 256;
+const WARM_UP_ROUNDS: i64 = 4;
 const ROUNDS: i64 = 8;
 const SPAN: Duration = Duration::from_millis(200);
 /// The allocations, bytes of log and frames of an idle second, which are charged to no request.
@@ -23,10 +24,13 @@ const RECORD: &str = "INSERT INTO transfers VALUES ($1, 1, 2, 5) ON CONFLICT (id
 const DEBIT: &str =
     "UPDATE accounts SET balance = balance - 5 WHERE id = $1 AND balance >= 5 RETURNING balance";
 const CREDIT: &str = "UPDATE accounts SET balance = balance + 5 WHERE id = $1 RETURNING balance";
+const READ: &str = "SELECT balance FROM accounts WHERE id = $1";
 const PAY: &str = "UPDATE accounts SET balance = balance + 5 WHERE id = $1";
 
 /// The round trips of the transaction with this number.
-type Form = fn(i64) -> Vec<Vec<Request>>;
+trait Form: Fn(i64) -> Vec<Vec<Request>> + Copy {}
+
+impl<F: Fn(i64) -> Vec<Vec<Request>> + Copy> Form for F {}
 
 #[derive(Clone, Copy)]
 enum Commits {
@@ -53,7 +57,7 @@ fn transfer(id: i64, (credit, payee): (&str, i64)) -> Vec<Request> {
     ]
 }
 
-async fn run(clients: &mut [Client], form: Form, rounds: std::ops::Range<i64>) {
+async fn run(clients: &mut [Client], form: impl Form, rounds: std::ops::Range<i64>) {
     let work = async |(client, number): (&mut Client, i64)| {
         for trip in rounds
             .clone()
@@ -72,7 +76,8 @@ async fn run(clients: &mut [Client], form: Form, rounds: std::ops::Range<i64>) {
 }
 
 /// All that a run of so many rounds costs, with its setting up. It is then `idle` for a while.
-fn totals((form, commits): (Form, Commits), rounds: i64, idle: Duration) -> [f64; 3] {
+/// The figures are allocations, bytes of log, frames, and the bytes that were allocated.
+fn totals((form, commits): (impl Form, Commits), rounds: i64, idle: Duration) -> [f64; 4] {
     let (sim, counts) = (Sim::new(0), Cell::default());
     let story = async {
         let mut layout = Layout {
@@ -91,24 +96,31 @@ fn totals((form, commits): (Form, Commits), rounds: i64, idle: Duration) -> [f64
         for statement in [include_str!("../../../bench/quillpay/schema.sql"), ACCOUNTS] {
             clients[0].execute(statement).await.unwrap();
         }
-        run(&mut clients, form, 0..4).await;
+        run(&mut clients, form, 0..WARM_UP_ROUNDS).await;
         // Each run lasts as long, so that it has the same rounds of upkeep.
         let ends_at = sim.now() + SPAN;
-        run(&mut clients, form, 4..4 + rounds).await;
+        run(&mut clients, form, WARM_UP_ROUNDS..WARM_UP_ROUNDS + rounds).await;
         assert!(sim.now() < ends_at, "the rounds have outlasted their span");
         sim.sleep(ends_at - sim.now() + idle).await;
         let logged: usize = cluster.members().map(|it| it.drive().logged_bytes()).sum();
         counts.set((logged as u64, cluster.network.frames_sent()));
     };
-    let allocations = allocation_counter::measure(|| sim.run(story)).count_total;
-    [allocations, counts.get().0, counts.get().1].map(|it| it as f64)
+    let allocated = allocation_counter::measure(|| sim.run(story));
+    let (log_bytes, frames) = counts.get();
+    [
+        allocated.count_total,
+        log_bytes,
+        frames,
+        allocated.bytes_total,
+    ]
+    .map(|it| it as f64)
 }
 
-fn check(form: Form, bounds: Costs) {
+fn check(form: impl Form, bounds: Costs) {
     check_with(Commits::Logged, form, bounds);
 }
 
-fn check_with(commits: Commits, form: Form, bounds: Costs) {
+fn check_with(commits: Commits, form: impl Form, bounds: Costs) {
     let (before, after) = (
         totals((form, commits), 0, Duration::ZERO),
         totals((form, commits), ROUNDS, Duration::ZERO),
@@ -155,7 +167,7 @@ fn a_whole_transfer_to_a_hot_row() {
 
 #[test]
 fn a_transfer_that_comes_a_statement_at_a_time() {
-    let form: Form = |id| {
+    let form = |id| {
         Vec::from_iter(
             transfer(id, (CREDIT, 5000 + id))
                 .into_iter()
@@ -165,7 +177,7 @@ fn a_transfer_that_comes_a_statement_at_a_time() {
     check(
         form,
         Costs {
-            allocations: 475.0,
+            allocations: 390.0,
             log_bytes: 690.0,
             frames: 4.4,
         },
@@ -187,7 +199,7 @@ fn a_carried_whole_transfer() {
 
 #[test]
 fn a_carried_transfer_that_comes_a_statement_at_a_time() {
-    let form: Form = |id| {
+    let form = |id| {
         let statements = transfer(id, (CREDIT, 5000 + id)).into_iter();
         statements.map(|it| vec![it]).collect()
     };
@@ -204,25 +216,69 @@ fn a_carried_transfer_that_comes_a_statement_at_a_time() {
 
 #[test]
 fn a_point_read() {
-    let form: Form = |id| {
-        vec![vec![Request::new(
-            "SELECT balance FROM accounts WHERE id = $1",
-            [id],
-        )]]
-    };
+    let form = |id| vec![vec![Request::new(READ, [id])]];
     check(
         form,
         Costs {
-            allocations: 41.0,
+            allocations: 37.0,
             log_bytes: 1.0,
             frames: 0.45,
         },
     );
 }
 
+/// Bounds the allocations of one more statement in an open block, and their bytes. Those are mostly its
+/// boxed futures, so this fails when a rare path is awaited in place and swells the future of every statement.
+fn check_statement(begin: &'static str, sql: &'static str, most: [f64; 2]) {
+    const FURTHER: i64 = 2;
+    let block_of = |count: i64| {
+        move |id: i64| {
+            let statements = (0..count).map(|place| Request::new(sql, [id + place * 3100]));
+            let [begin, end] = [begin, "ROLLBACK"].map(|it| Request::new(it, [0_i64; 0]));
+            let requests = [begin].into_iter().chain(statements).chain([end]);
+            Vec::from_iter(requests.map(|it| vec![it]))
+        }
+    };
+    let [few, more] =
+        [1, 1 + FURTHER].map(|it| totals((block_of(it), Commits::Logged), ROUNDS, Duration::ZERO));
+    let count = (CLIENTS * (WARM_UP_ROUNDS + ROUNDS) * FURTHER) as f64;
+    let costs = [0, 3].map(|it| (more[it] - few[it]) / count);
+    println!("{sql}: {costs:.1?}");
+    assert!(
+        costs[0] <= most[0] && costs[1] <= most[1],
+        "{costs:.1?} is over {most:?}"
+    );
+}
+
+#[test]
+fn a_further_read_by_key() {
+    check_statement("BEGIN", READ, [31.0, 22_000.0]);
+}
+
+#[test]
+fn a_further_update_by_key() {
+    check_statement("BEGIN", PAY, [42.0, 25_000.0]);
+}
+
+#[test]
+fn a_further_insert() {
+    let sql = "INSERT INTO transfers VALUES ($1, 1, 2, 5)";
+    check_statement("BEGIN", sql, [37.0, 25_000.0]);
+}
+
+#[test]
+fn a_further_lock_by_key_at_read_committed() {
+    let sql = "SELECT balance FROM accounts WHERE id = $1 FOR UPDATE";
+    check_statement(
+        "BEGIN ISOLATION LEVEL READ COMMITTED",
+        sql,
+        [70.0, 35_000.0],
+    );
+}
+
 #[test]
 fn an_idle_second() {
-    let form: Form = |id| vec![transfer(id, (CREDIT, 5000 + id))];
+    let form = |id| vec![transfer(id, (CREDIT, 5000 + id))];
     let [before, after] =
         [2, 12].map(|seconds| totals((form, Commits::Logged), 0, Duration::from_secs(seconds)));
     let upkeep = [0, 1, 2].map(|it| (after[it] - before[it]) / 10.0);

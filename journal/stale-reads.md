@@ -23,7 +23,7 @@ Only the last was built. The others were rejected by argument or by counting hop
 | check all later reads once, at the first write | Audits would pay nothing, and writers one check. But the snapshot could not move, since the old answer has been given. A row that changed *after* it was read would count too. So any change to any row that was read would fail the writer, which is nearly SERIALIZABLE. The example above would get `40001`, where it now gets the right sum. |
 | answer at once, and check in the background | No hop, but again no move: any change between the snapshot and the read fails the writer. |
 | treat each statement as a lock, with the existing fence | A timestamp, then the read, and perhaps then the check: 2 or 4 more hops for every read, 36 or so for sysbench. Trying the move first at each statement checks *n*² keys. |
-| a new request: scan, and say whether anything there is newer | It would save a scan's 2 hops, which is 8 of sysbench's 108, and 12 of its 78 messages. The shard would still pass over the range twice. Left until a profile asks for it. |
+| a new request: scan, and say whether anything there is newer | It would save a scan's 2 hops, which is 8 of sysbench's 108, and 12 of its 78 messages. The shard would still pass over the range twice. Left until a profile asked for it, which [one did](straight-path.md#reads-that-their-shards-vouch-for). |
 | **three paths, by the kind of read, with no new message** | Chosen. |
 
 1. **Up to 16 keys** use `ReadNewest`, which early reads already had. It answers only if the newest row is that of the snapshot, and names the leader's lease. The fence's timestamp is fetched beside it, as the proof. No hop is added, and no request to a shard.

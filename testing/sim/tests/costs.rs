@@ -220,7 +220,7 @@ fn a_point_read() {
     check(
         form,
         Costs {
-            allocations: 37.0,
+            allocations: 41.0,
             log_bytes: 1.0,
             frames: 0.45,
         },

@@ -145,7 +145,7 @@ const TABLE: [(&str, &[&str], Pace, u32); 16] = [
         "a read behind a lock",
         &[BEGIN, DEBIT, READ_PAYEE, COMMIT],
         Pace::OneAtATime,
-        25,
+        21,
     ),
 ];
 

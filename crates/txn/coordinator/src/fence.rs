@@ -16,6 +16,9 @@
 //!                                        neither: a conflict
 //! ```
 //!
+//! A read of a few keys first asks their shards whether B is still the newest, beside the trip for the
+//! timestamp. If so, that is the second case, and it takes no further trip.
+//!
 //! Either way all of its reads are of one snapshot, and each is what READ COMMITTED could have given.
 //! A transaction whose client named its level has no fences, and keeps PostgreSQL's meaning.
 //!
@@ -238,7 +241,7 @@ impl Snapshot {
     }
 
     /// That fence with its time.
-    async fn stamped_fence(
+    pub(crate) async fn stamped_fence(
         &self,
         shared: &Shared,
         kind: FenceKind,

@@ -95,19 +95,23 @@ impl Reader {
 
     /// The rows at a few `keys`, if one round trip shows that they are fresh: each shard says that its
     /// newest row is that of the snapshot, while the fence's timestamp is fetched to prove its lease.
+    /// That serves a lock fence too, since the shard is asked after the lock has been taken.
     pub(crate) async fn get_if_newest(
         &self,
         keys: &[Key],
     ) -> Result<Option<Vec<Option<Bytes>>>, TxnError> {
         let snapshot = &self.snapshot;
-        let Some(fence) = snapshot.fence_of(FenceKind::Arrival) else {
+        let kinds = [FenceKind::Arrival, FenceKind::Lock].into_iter();
+        let mut fences = kinds.filter_map(|kind| Some((kind, snapshot.fence_of(kind)?)));
+        let Some((kind, fence)) = fences.next() else {
             return Ok(None);
         };
         if keys.len() > MAX_NEWEST_KEYS || fence.has_begun_a_move() {
             return Ok(None);
         }
         let reads = try_join_all(keys.iter().map(|key| self.read_newest(key)));
-        let (rows, stamp) = join(reads, snapshot.stamp_or_go_stale(&self.shared, fence)).await;
+        let (rows, stamped) = join(reads, snapshot.stamped_fence(&self.shared, kind)).await;
+        let stamp = stamped?.map(|(_, stamp)| stamp);
         let is_proven = |it: &Newest| snapshot.proves_newest(fence, stamp, it.lease);
         let rows = rows?.into_iter();
         Ok(rows.map(|it| Some(it.filter(is_proven)?.row)).collect())

@@ -279,8 +279,8 @@ impl Verb for Read {
     const METHOD: Method = Method::Read;
 }
 
-/// Reads one row above every timestamp. There is no answer if the row is in doubt, or was another at
-/// the caller's snapshot.
+/// Reads one row above every timestamp. There is no answer if the row is in doubt, or has a later
+/// version than the caller's snapshot.
 #[derive(Serialize, Deserialize)]
 pub struct ReadNewest {
     pub caller: Caller,

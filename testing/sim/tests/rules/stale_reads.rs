@@ -117,3 +117,14 @@ fn reads_are_not_checked_if_read_only_or_sent_with_the_first() {
         assert_eq!(checks.get(), 1);
     });
 }
+
+#[test]
+fn a_read_behind_a_lock_has_a_commit_that_its_shard_has_yet_to_finish() {
+    tell_catching(&["take-a-recent-row-for-the-newest"], async |bank| {
+        let mut reader = bank.reader().await;
+        bank.prepared_transfer().await.commit().await;
+        let lock_and_read = format!("{OPEN_ACCOUNT}; {READ_BOB}");
+        let reply = reader.run(&lock_and_read).await.unwrap();
+        assert_eq!(reply.integers(), [[110]]);
+    });
+}

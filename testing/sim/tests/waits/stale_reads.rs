@@ -298,3 +298,22 @@ fn a_statement_that_is_sent_before_any_answer_has_come_is_fresh_too() {
         assert_eq!(run(&mut client, "COMMIT").await, "0", "the sum");
     });
 }
+
+/// A read that took the row for unchanged would leave the snapshot behind it, and the update would fail.
+#[test]
+fn a_row_that_was_changed_and_changed_back_can_be_read_and_then_updated() {
+    for before in ["SELECT", "SELECT pg_advisory_xact_lock(1)"] {
+        tell(SCHEMA, async |pair| {
+            pair.second(&format!("{BEGIN}; {LOAD_USER}")).await;
+            pair.first("UPDATE wallets SET balance = 0").await;
+            pair.first("UPDATE wallets SET balance = 100").await;
+            // This renews the shard's lease, without which it could vouch for no row.
+            assert_eq!(pair.first(BALANCES[1]).await, "100");
+            let read = format!("{before}; {}", BALANCES[1]);
+            assert_eq!(pair.second(&read).await, "100");
+            let withdraw = "UPDATE wallets SET balance = 0 WHERE id = 4";
+            assert_eq!(pair.second(withdraw).await, "UPDATE 1", "{before}");
+            assert_eq!(pair.second("COMMIT").await, "COMMIT");
+        });
+    }
+}

@@ -67,7 +67,7 @@ impl Uncommitted {
             } => {
                 !prepared.is_empty()
                     || unstored.as_ref().is_some_and(|it| it.committed > snapshot)
-                    || committed.iter().any(|(at, _)| *at > snapshot)
+                    || (committed.iter()).any(|(at, _)| *at > snapshot && *at != OWN_ADDITION)
             }
         }
     }

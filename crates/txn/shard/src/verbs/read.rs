@@ -8,7 +8,8 @@ use protocol::{Caller, Found, Newest, Read, ReadNewest, Refusal};
 use types::SqlError;
 
 use crate::leader::Leader;
-use crate::mvcc::uncommitted::NEWEST;
+use crate::locks::Lock;
+use crate::mvcc::uncommitted::{NEWEST, Uncommitted};
 use crate::mvcc::versions::Version;
 use crate::mvcc::visibility::Visibility;
 
@@ -45,25 +46,27 @@ pub async fn read_newest(
     (wide_rows.await_turn(&leader.node.host, std::slice::from_ref(&key))).await;
     leader.fetch([&key]).await;
     leader.admit(caller).await?;
-    let latest = leader.latest_stored(&key);
-    let find_at = |snapshot| {
-        let reader = Caller { snapshot, ..caller };
-        leader.find_over(latest.clone(), reader, &leader.visibility(reader), &key)
-    };
-    let now = match base::planted!("take-a-recent-row-for-the-newest") {
-        true => caller.snapshot,
-        false => NEWEST,
+    let (latest, visibility) = (leader.latest_stored(&key), leader.visibility(caller));
+    let is_stored_newer = (latest.as_ref()).is_some_and(|it| !visibility.shows(it.committed));
+    let snapshot = NEWEST;
+    let as_newest = |lock: &Lock| lock.as_seen_by(Caller { snapshot, ..caller });
+    // A newer version counts even if it has the same values, since a write would then meet it.
+    let is_newer = match leader.locks.borrow().get(&key).and_then(as_newest) {
+        Some(Uncommitted::Own(..)) => false,
+        locked => is_stored_newer || locked.is_some_and(|it| it.may_follow(caller.snapshot)),
     };
     // A row that is newer than the caller's snapshot may be of a later schema than its plan.
-    let (Found::Certain(row), Found::Certain(earlier)) = (find_at(now)?, find_at(caller.snapshot)?)
-    else {
+    if is_newer && !base::planted!("take-a-recent-row-for-the-newest") {
+        return Ok(None);
+    }
+    let Found::Certain(row) = leader.find_over(latest, caller, &visibility, &key)? else {
         return Ok(None);
     };
     let row_bytes = row.as_ref().map_or(0, |row| row.len());
     wide_rows.note(&key, row_bytes);
     afford(row_bytes).map_err(SqlError::from)?;
     let lease = leader.lease.until();
-    Ok((row == earlier).then_some(Newest { row, lease }))
+    Ok(Some(Newest { row, lease }))
 }
 
 impl Leader {

@@ -111,6 +111,9 @@ fn draw_scenario(sim: &Sim) -> Scenario {
     scenario::vary_row_cache(sim.random(), &mut scenario.layout.settings);
     let limits = scenario::draw_limits(sim.random(), &mut scenario.layout.settings);
     sim.network().set_limits(limits);
+    if scenario::carries(sim.seed()) {
+        scenario::draw_carrying(sim.random(), &mut scenario.layout.settings);
+    }
     scenario
 }
 

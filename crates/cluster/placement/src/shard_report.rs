@@ -31,6 +31,7 @@ pub struct ShardReport {
     /// How far the oracle's log must reach, to hold every decision on which it has acted.
     pub oracle_position: Option<Position>,
     /// That of the oldest transaction which is prepared here. It is given only behind a fence.
+    /// With none prepared, it is the highest timestamp if the shard may lack a carried commit.
     pub oldest_ticket: Option<Timestamp>,
     /// `None` unless this replica leads, and has led for long enough to know.
     pub requests_per_second: Option<u32>,

@@ -23,6 +23,7 @@ pub struct Cluster<'a> {
     pub sim: &'a Sim,
     machines: RefCell<BTreeMap<String, Machine>>,
     has_sized_founder: Cell<bool>,
+    oracle_settings: RefCell<oracle::Settings>,
 }
 
 /// Tells `story` under several seeds.
@@ -93,7 +94,14 @@ impl<'a> Cluster<'a> {
             sim,
             machines,
             has_sized_founder: Cell::default(),
+            oracle_settings: RefCell::default(),
         }
+    }
+
+    /// The oracles that start from now on carry commits.
+    pub fn carry_commits(&self) {
+        self.oracle_settings.borrow_mut().carried_bytes_per_second =
+            oracle::CARRIED_BYTES_PER_SECOND;
     }
 
     pub fn machine(&self, name: &str) -> Machine {
@@ -134,6 +142,7 @@ impl<'a> Cluster<'a> {
             zone: None,
             settings: Settings {
                 threads: self.draw_threads(name),
+                oracle: self.oracle_settings.borrow().clone(),
                 ..Settings::default()
             },
         }

@@ -1,5 +1,6 @@
 //! Whole clusters under the simulator: how they are founded, joined, restarted and explained.
 
+mod carried_commits;
 mod clocks;
 mod cluster;
 mod cold_copies;

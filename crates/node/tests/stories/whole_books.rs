@@ -297,7 +297,7 @@ fn a_deposed_leader_resolves_nothing_that_its_successor_has_committed() {
 }
 
 /// A shard also learns of a commit by asking the oracle to log its abort.
-fn withhold_outcomes_from(cluster: &Cluster<'_>, nodes: &[&'static str]) {
+pub fn withhold_outcomes_from(cluster: &Cluster<'_>, nodes: &[&'static str]) {
     let untold = nodes.to_vec();
     cluster.sim.network().intercept(move |frame| {
         let is_news = |it| match it {

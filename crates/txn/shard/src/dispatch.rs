@@ -297,7 +297,10 @@ impl Leader {
 
     fn heed_finish(self: &Rc<Self>, finish: &ToShard<Finish>, waiters: &EntryWaiters<Finishing>) {
         self.pass_to_children(finish);
+        // A recovery lists marks apart from the log, so behind its fence none may pass from one to the other.
+        let is_frozen = self.carrying.is_on() && self.node.bulletin.is_fenced();
         if self.is_in_term()
+            && !is_frozen
             && !self.carrying.is_behind()
             && !self.refers_to_the_oracle(finish.verb)
             && let Some(finishing) = verbs::finish(self, finish.verb)

@@ -247,6 +247,9 @@ impl Replica {
     pub fn report(&self) -> ShardReport {
         let (state, now) = (self.state.borrow(), self.node.host.now());
         let holding = &state.holding;
+        // A recovery judges the oracle by this, and the finish of a mark may wait a while to be logged.
+        let leader = self.leader().filter(|_| self.node.bulletin.is_fenced());
+        let proposed = leader.and_then(|it| it.proposed_oracle_position());
         ShardReport {
             shard: self.shard,
             slots: holding.slots(),
@@ -268,9 +271,9 @@ impl Replica {
                 resolved: state.resolved,
                 last_commit: state.last_commit,
             },
-            oracle_position: state.oracle_position,
+            oracle_position: state.oracle_position.max(proposed),
             oldest_ticket: (self.node.bulletin.is_fenced())
-                .then(|| Some(state.oldest_ticket()?.0))
+                .then(|| self.oldest_ticket_in_doubt())
                 .flatten(),
             requests_per_second: self.leader().and_then(|it| it.meter.per_second(now)),
         }

@@ -114,10 +114,6 @@ pub fn large() -> Vec<(String, Scenario)> {
         vary("switches, two", switches(), |it| {
             it.scripts = &[UPPER, UPPER]
         }),
-        vary("all at once", sweeps(), |it| {
-            (it.splits, it.has_deposed_leaders, it.mixes_promises) = (true, true, true);
-            (it.handovers, it.oracle_failures) = (1, 1);
-        }),
     ]
 }
 

@@ -44,6 +44,10 @@ impl Logged {
             later: later.copied().collect(),
         }
     }
+
+    pub fn has(&self, commit: Timestamp) -> bool {
+        commit <= self.resolved || self.later.contains(&commit)
+    }
 }
 
 impl Leader {

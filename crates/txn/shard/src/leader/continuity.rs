@@ -79,6 +79,10 @@ impl Leader {
         }
     }
 
+    pub fn proposed_oracle_position(&self) -> Option<Position> {
+        self.continuity.position.get()
+    }
+
     /// Whether a coordinator's word will do for how `txn` was `recorded`.
     pub fn trusts_finish(&self, txn: TxnId, recorded: Position) -> bool {
         let straddles = self.continuity.straddling.borrow().contains(&txn);

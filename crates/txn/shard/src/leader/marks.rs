@@ -87,6 +87,16 @@ impl Leader {
         (rows.len() <= max_bytes).then(|| rows.into())
     }
 
+    /// The ticket and the rows of each of its marks.
+    pub fn marked_rows(&self) -> Vec<(Ticket, Bytes)> {
+        let rows = |it: &Rc<Participant>| Some((it.stage().mark()?, self.rows_to_carry(it)?));
+        self.locks
+            .borrow()
+            .participants()
+            .filter_map(rows)
+            .collect()
+    }
+
     /// The oldest start and the oldest ticket among its marks. No cutoff may be logged above those, since
     /// followers see no mark, and would report that nothing so old can still be prepared.
     pub fn oldest_marks(&self) -> (Timestamp, Timestamp) {
@@ -110,6 +120,8 @@ impl Leader {
             false => self.ask_a_known_primary(question).await.map(|it| it.0),
         };
         match outcome {
+            // The oracle may have gone on from a copy that lacks the commit, and the mark is evidence of that.
+            _ if self.node.bulletin.is_fenced() => {}
             Ok(oracle::Outcome::Aborted | oracle::Outcome::Invalidated) => {
                 base::rare!("shard: a slow transaction's mark is lifted");
                 participant.unmark();

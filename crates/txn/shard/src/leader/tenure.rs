@@ -28,6 +28,8 @@ pub struct Carrying {
     step: Cell<Step>,
     /// The latest ticket that it was asked to mark, or commit of marked rows.
     last_used: Cell<Timestamp>,
+    /// Whether this leader has logged a resolved timestamp yet.
+    has_resolved: Cell<bool>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -48,6 +50,7 @@ impl Carrying {
         Self {
             step: Cell::new(if is_behind { Step::Behind } else { Step::Off }),
             last_used: state.lease.max(state.last_commit).into(),
+            has_resolved: Cell::default(),
         }
     }
 
@@ -123,7 +126,9 @@ impl Leader {
 
     /// Lets the oracle drop the rows that it carries up to `resolved`, which the log has committed.
     pub fn release_carried_rows(self: &Rc<Self>, resolved: Timestamp) {
-        if !self.carrying.is_on() {
+        // Its log may have lost the record that it had carried any, so it reports once all the same.
+        let is_first = !self.carrying.has_resolved.replace(true);
+        if !(self.carrying.is_on() || is_first && self.node.may_have_orphaned_rows()) {
             return;
         }
         let report = self.node.oracle.report_logged(self.tenure(), resolved);

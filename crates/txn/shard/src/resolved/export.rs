@@ -6,6 +6,7 @@ use std::rc::Rc;
 use base::codec::{self, Malformed};
 use base::{Key, ShardId, SlotRange, TableId, Timestamp};
 use bytes::Bytes;
+use oracle::Ticket;
 use protocol::Route;
 use rpc::{Message, Method, Request, Server};
 use serde::{Deserialize, Serialize};
@@ -46,6 +47,9 @@ enum Stage {
     /// How many of the prepared changes have been listed.
     Prepared(usize),
     Stored(Cursor),
+    /// The first ticket that is yet to be listed, of those whose changes are in no log. These come first,
+    /// and only from cluster version 8.
+    Unlogged(Ticket),
 }
 
 impl Default for Stage {
@@ -83,7 +87,7 @@ impl Shards {
         server.serve(move |AskDiscards { route, cut, from }| {
             let replica = shards.fenced_leader(route.shard, route.slots);
             async move {
-                let page = replica?.discards(route.slots, cut, from).await;
+                let page = replica?.discards(route.slots, cut, from).await?;
                 Some(page.without_change_log())
             }
         });
@@ -98,12 +102,46 @@ impl Shards {
 }
 
 impl Replica {
-    async fn discards(&self, slots: SlotRange, cut: Timestamp, from: Bookmark) -> DiscardPage {
+    async fn discards(
+        &self,
+        slots: SlotRange,
+        cut: Timestamp,
+        from: Bookmark,
+    ) -> Option<DiscardPage> {
+        if let ControlFlow::Break(page) = self.unlogged_page(cut, &from).await? {
+            return Some(page);
+        }
         let prepared = from.prepared_page(&self.state.borrow(), &self.node.settings);
-        match self.node.host.or_halt(prepared) {
+        Some(match self.node.host.or_halt(prepared) {
             ControlFlow::Break(page) => page,
             ControlFlow::Continue(from) => self.later_than(cut, slots, from).await.into(),
+        })
+    }
+
+    /// The next page of the changes that the oracle holds or the leader has marked, unless all are listed.
+    async fn unlogged_page(
+        &self,
+        cut: Timestamp,
+        from: &Bookmark,
+    ) -> Option<ControlFlow<DiscardPage>> {
+        let first = match from.0 {
+            Stage::Prepared(0) => Ticket::default(),
+            Stage::Unlogged(first) => first,
+            Stage::Prepared(_) | Stage::Stored(_) => return Some(ControlFlow::Continue(())),
+        };
+        let mut rest = (self.unlogged_changes(&*self.leader()?, cut).await?).split_off(&first);
+        let (mut discards, mut next, mut bytes) = (Vec::new(), None, 0);
+        while bytes < self.node.settings.spill_bytes
+            && let Some((Ticket(listed), changes)) = rest.pop_first()
+        {
+            bytes += codec::encode(&changes).len();
+            discards.extend(changes);
+            next = Some(Bookmark(Stage::Unlogged(Ticket(Timestamp(listed.0 + 1)))));
         }
+        Some(match next {
+            Some(_) => ControlFlow::Break(DiscardPage { discards, next }),
+            None => ControlFlow::Continue(()),
+        })
     }
 }
 
@@ -116,6 +154,7 @@ impl Bookmark {
     ) -> Result<ControlFlow<DiscardPage, Cursor>, Malformed> {
         let listed = match self.0 {
             Stage::Prepared(listed) => listed,
+            Stage::Unlogged(_) => 0,
             Stage::Stored(from) => return Ok(ControlFlow::Continue(from)),
         };
         let changes = state.parts().flat_map(|part| match part {

@@ -12,6 +12,7 @@
 //! finds a copy behind discards all later versions, at every shard (`rollback`), after it has listed them
 //! for the operator (`export`). No history is dropped that the worst voter would need for that.
 
+mod carried;
 pub(crate) mod counters;
 mod export;
 mod extents;

@@ -47,7 +47,7 @@ async fn client(cluster: &Cluster, statements: &str) -> Client {
     client
 }
 
-async fn back_up(operator: &Operator) -> Rc<InMemory> {
+pub async fn back_up(operator: &Operator) -> Rc<InMemory> {
     let repository = Rc::default();
     operator
         .run(&repository, async |job| job.back_up().await)
@@ -57,7 +57,7 @@ async fn back_up(operator: &Operator) -> Rc<InMemory> {
 }
 
 /// What `query` gives once the backup is restored.
-fn restored(
+pub fn restored(
     repository: &Rc<InMemory>,
     moment: Option<base::Timestamp>,
     query: &str,

@@ -13,7 +13,7 @@ const CREDIT: &str = "UPDATE accounts SET balance = balance + 10 WHERE id = bob"
 
 impl Bank<'_> {
     /// A client whose coordinator has heard that the oracle carries rows, and has tickets at hand.
-    async fn carried_teller(&self) -> Teller {
+    pub(super) async fn carried_teller(&self) -> Teller {
         let mut teller = self.teller().await;
         for _ in 0..3 {
             teller
@@ -41,7 +41,7 @@ impl Bank<'_> {
 }
 
 impl Teller {
-    async fn each(&mut self, statements: &[&str]) {
+    pub(super) async fn each(&mut self, statements: &[&str]) {
         for sql in statements {
             self.run(sql).await.unwrap();
         }

@@ -2,6 +2,7 @@
 //! ride in the oracle's record, and are logged afterwards.
 
 mod clients;
+mod followers;
 mod marks;
 mod successors;
 

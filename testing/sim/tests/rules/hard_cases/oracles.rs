@@ -69,3 +69,44 @@ fn a_dead_oracle_is_replaced_and_then_another_may_die() {
         trial.await_commits(SOME_COMMITS).await;
     });
 }
+
+#[test]
+fn commits_go_on_in_two_phases_while_the_oracle_holds_its_limit_of_rows() {
+    const MAX_HELD_BYTES: u64 = 4000;
+    let mut layout = sim::Layout::default();
+    layout.settings.oracle.carried_bytes_per_second = oracle::CARRIED_BYTES_PER_SECOND;
+    layout.settings.oracle.max_held_bytes = MAX_HELD_BYTES;
+    super::under_load_on(&layout, &[], async |sim, trial| {
+        let cluster = &trial.cluster;
+        let counts = || {
+            cluster
+                .leader(GroupId::ORACLE)
+                .unwrap()
+                .node()
+                .unwrap()
+                .carried()
+                .unwrap()
+        };
+        // The shards' reports that they have logged the rows are lost.
+        cluster.network.intercept(|frame| {
+            let is_report =
+                |it| matches!(it, rpc::Label::Request(rpc::Method::LogCarriedDecisions, _));
+            match frame.from.starts_with("data") && rpc::labels(frame.bytes).any(is_report) {
+                true => simhost::Fate::Lose,
+                false => simhost::Fate::Deliver,
+            }
+        });
+        sim.wait_until(|| counts().held_bytes >= MAX_HELD_BYTES / 2)
+            .await;
+        trial.await_commits(SOME_COMMITS).await;
+        let full = counts();
+        trial.await_commits(5 * SOME_COMMITS).await;
+        assert_eq!(counts(), full, "none is carried, and none is even declined");
+        assert!(
+            full.held_bytes <= MAX_HELD_BYTES + MAX_HELD_BYTES / 4,
+            "{full:?}"
+        );
+        cluster.network.release();
+        sim.wait_until(|| counts().commits > full.commits).await;
+    });
+}

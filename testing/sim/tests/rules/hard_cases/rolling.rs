@@ -14,7 +14,7 @@ const ORDINARY: [&str; 3] = ["concurrent update", "deadlock", "check constraint"
 
 #[test]
 fn a_rolling_restart_fails_no_transaction() {
-    for seed in 0..4 {
+    for seed in 0..6 {
         let sim = Sim::new(seed);
         let load = Load {
             mix: Mix::transfers(Skew::Hot),
@@ -28,6 +28,9 @@ fn a_rolling_restart_fails_no_transaction() {
         let mut layout = Layout::default();
         // So that no failure is hidden by a retry.
         layout.settings.postgres.retry_timeout = Duration::ZERO;
+        if seed >= 4 {
+            layout.settings.oracle.carried_bytes_per_second = oracle::CARRIED_BYTES_PER_SECOND;
+        }
         sim.run(async {
             let trial = Trial::begin(&sim, &layout, load).await;
             let mut long = trial.cluster.connect(1).await.unwrap();

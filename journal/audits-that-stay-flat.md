@@ -37,3 +37,8 @@ No speed of scanning is enough, so the manual has [a recipe](../docs/developing/
 | | **the sum, and the sum weighted by account** | Chosen. One row, and it still shows money in the wrong account |
 
 A simulated story closes and drops a period around a late transfer. `workload quillpay load --period-seconds` follows the recipe, and its test moves money between two accounts to see the audit fail.
+
+In three runs of 20 s, one after another, with periods of 5 s and 2,000 transfers a second, the audits' medians were 82, 106 and 94 ms. The ledger grew to 238,000 entries meanwhile, and all 60 audits were exact.
+The transfers' p99 was about 175 ms, on a very busy machine. How much of that came from creating and closing a partition every five seconds was not measured.
+
+`EXPLAIN` showed that a sum over the parent table is made at the coordinator, and not on the shards. That was not traced, and the recipe says to name a large open partition instead.

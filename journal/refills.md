@@ -77,11 +77,20 @@ Alone, beside one writer of 512 MiB on a busy machine, a sync's p99 was 24 ms, a
 
 ## Slow disks, long absences and splits
 
-A later run refilled at 55 MiB a second, on a disk that other programs shared. Three things were changed. Each has a test, and none was timed on real nodes.
+A later run refilled at 55 MiB a second, on a disk that other programs shared. Three things were changed. Each has a test. Only the first was timed on real nodes.
 
 **The throttle compares delays with their usual length.** Any sync over 10 ms slowed a copy, even where syncs took that long with no copy at all. The delays that remain at the least rate are now taken for usual, up to 25 ms.
 The rate falls at 1.5 times those, and halves at twice. In the unit test a disk with syncs of 15 ms went from 32 MiB a second to over 200.
 Measuring before the copy begins would be simpler, but a wiped node has no such time.
+
+On real nodes **no gain showed**. `bench/refill --gigabytes 0.8 --row-bytes 250 --rate 4000` ran in turn on twelve cores, without LTO, on a machine whose load average was 50 to 330:
+
+| | MB/s in each run | p99 ms before the wipe | p99 ms meanwhile |
+|---|---|---|---|
+| before | 81, 80, 58 | 38, 43, 39 | 53, 50, 62 |
+| after | 56, 80, 76 | 27, 35, 69 | 118, 64, 50 |
+
+Such a refill lasts ten seconds, with the node's start and the throttle's climb. It says little of a long one, and 200 MiB a second beside a slow disk remains unproven.
 
 **The log that is kept follows the room.** At 128 MiB for each shard, a few minutes' absence cost a whole copy. The bound is now the least of 4 GiB for each shard, the node's rows, an eighth of its spare room, and the entries that a sixteenth of its memory can index.
 At a low rate entries are small, so memory is the first bound: a node of 1 GiB keeps 670,000. Once a member has passed the bound, the long log spares it nothing, and is cut to 128 MiB at once.

@@ -42,10 +42,11 @@ That size is now a 128th. The cost is some 900 small files.
 | the store alone, with the chosen options | 1.75 million | 1.3 |
 | | 3.5 million | 2.2 |
 | | 5.25 million | 2.6 |
+| | 7 million | 1.9 |
 | a replica in `bench/ageing`, with its log | up to 1 million | 2.1 to 3.2 in each minute |
 | a replica of 0.4.1, in the first run | up to 1.2 million | 4.2 to 7.2 |
 
-The machine was so busy that the cluster fell behind, which makes the log's batches larger and cheaper. By the difference, the log takes about 1.2 KB. So a replica is at the target near 3.5 million transfers, and at about 3.8 KB by 5.25 million, where 0.4.1 wrote 6 to 8.
+The machine was so busy that the cluster fell behind, which makes the log's batches larger and cheaper. By the difference, the log takes about 1.2 KB. So from 1.75 to 7 million transfers a replica would write 3.1 to 3.8 KB, and 3.4 on average, where 0.4.1 wrote 6 to 8. That is a sum of two measurements, and no run of a cluster that long was made.
 By arithmetic, each further level adds about 0.4 KB, and a node of 512 MiB has six at a terabyte: some 5 KB in all. A node with 1.5 GiB for its store has a first level eight times as large, and so a level and a half fewer.
 
 ## Compactions at once
@@ -54,6 +55,11 @@ A node now allows one for every four processors, from two to eight. RocksDB uses
 
 A store that is larger than the free space opens with compactions paused, until its wide files are cut. That closes the case that [narrow-files](narrow-files.md) left open.
 Pausing every store as it opened was tried first. Each change of an option makes RocksDB write and sync a file, so that is now done only when needed.
+
+## Old partitions
+
+RocksDB cuts its output so as to skip whole files of the next level. So a closed partition is left alone once it has reached the bottom, if each group's share of it fills files of its own.
+The race was run again with eight partitions. With files of 0.5 MB, 158 MB of 269 went untouched through its last quarter. With files of 8 MB, far larger than a group's share of a partition, only 71 MB of 272 did.
 
 ## Dropped partitions
 

@@ -115,6 +115,9 @@ impl Scope<'_> {
                 .ty
                 .is_none_or(|from| signature::coercion(from, to).is_some())
         {
+            if let Some(version) = to.since() {
+                self.resolver.require_version(version, to)?;
+            }
             let mut value = arguments.remove(0);
             let collation = value.collation;
             // For a client's parameter PostgreSQL chooses the function that takes a moment.

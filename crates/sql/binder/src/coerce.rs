@@ -176,6 +176,8 @@ impl Scope<'_> {
         let function = signature.function.declaration();
         if let Some(version) = function.since {
             self.resolver.require_version(version, &function.name)?;
+            self.wording.calls_new_built_ins |=
+                matches!(self.views, crate::query::Views::Defining(_));
         }
         self.note_arguments(signature.function, &arguments, &signature.parameters);
         let pairs = arguments.into_iter().zip(&signature.parameters);

@@ -37,6 +37,8 @@ mod scope;
 #[cfg(test)]
 mod tests;
 mod type_name;
+#[cfg(test)]
+mod upgrade_tests;
 mod user_type;
 mod write;
 

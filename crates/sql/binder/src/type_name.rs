@@ -38,8 +38,11 @@ pub fn resolve_type(resolver: &Resolver, written: &TypeName) -> Bound<(Type, Opt
         return Err(catalog::denied_for("schema", schema));
     }
     let is_built_in = matches!(schema.as_deref(), None | Some("pg_catalog"));
-    let built_in = Type::built_in(name).filter(|_| is_built_in);
     let made = |name| resolver.type_named(schema.as_deref(), name);
+    // Until the cluster has a built-in type, its name may be a user's.
+    let is_early = |ty: &Type| ty.since().is_some_and(|it| it > resolver.cluster_version());
+    let built_in =
+        Type::built_in(name).filter(|it| is_built_in && !(is_early(it) && made(name).is_some()));
     let array = |(ty, domain): FullType| Some((array_of(ty).ok()?, domain));
     let ty = (built_in.map(|it| (it, None)))
         .or_else(|| made(name))

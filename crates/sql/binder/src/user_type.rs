@@ -33,7 +33,8 @@ impl Scope<'_> {
                 self.populate_record(name, base, object).map(Some)
             }
             (Some([value]), _)
-                if Function::named(name).is_empty()
+                if !(Function::named(name).iter())
+                    .any(|it| it.declaration().is_in(self.library_version()))
                     && self.names_a_cast(schema, name)
                     && !self.prefers_a_routine(call, value)? =>
             {

@@ -41,6 +41,9 @@ pub struct Bindings {
     /// Whether the text was stored below cluster version 7. See [`View::tells_domains_apart`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_old_overloads: bool,
+    /// See [`View::calls_new_built_ins`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub calls_new_built_ins: bool,
     /// Those of `ON CONFLICT ON CONSTRAINT`.
     pub constraints: Vec<BoundName>,
 }

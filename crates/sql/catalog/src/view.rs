@@ -39,6 +39,10 @@ pub struct View {
     /// An older one chooses among overloads as if each domain were its base type.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub tells_domains_apart: bool,
+    /// Whether it calls a built-in function that is new in cluster version 8. If not, none of those
+    /// competes with its routines, so a view from before that version goes on calling what it did.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub calls_new_built_ins: bool,
     /// Present if it has triggers or rules. See [`to_facade`](Self::to_facade).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub facade: Option<std::rc::Rc<crate::Table>>,

@@ -71,6 +71,7 @@ impl Editor<'_> {
             tells_domains_apart: (query.mentions.iter())
                 .filter_map(|it| self.catalog().routine(*it))
                 .any(|it| it.takes_a_domain()),
+            calls_new_built_ins: query.wording.calls_new_built_ins,
             mentions: query.mentions,
             facade: None,
             comment: None,

@@ -48,6 +48,11 @@ impl Scope<'_> {
             Operation::Service(Service::Variable) if self.inputs.sets_variables => {
                 Operation::Service(Service::ChangingVariable)
             }
+            _ if signature.function.declaration().former_answer.is_some()
+                && self.resolver.cluster_version() < base::ClusterVersion::V8 =>
+            {
+                Operation::Function(signature.function, signature.returns)
+            }
             callee => callee,
         };
         self.inputs.has_steady_variables |= callee == Operation::Service(Service::Variable);

@@ -38,6 +38,8 @@ pub struct Wording {
     pub hidden_extensions: RefCell<BTreeSet<catalog::Oid>>,
     /// See [`catalog::Bindings::has_old_overloads`].
     pub has_old_overloads: bool,
+    /// See [`catalog::View::calls_new_built_ins`].
+    pub calls_new_built_ins: bool,
     pub constraints: BTreeSet<BoundName>,
     names_a_role: bool,
 }

@@ -47,7 +47,9 @@ impl Scope<'_> {
         let mut arguments = self.bind_all_but_rows(written)?;
         let extension = self.extension_function(name);
         let reading = match self.chooses_as_of_old(&routines) {
-            true => super::old_overloads::choose(call, routines, &arguments)?,
+            true => {
+                super::old_overloads::choose(call, routines, &arguments, self.library_version())?
+            }
             false => self.choose_on_path(call, routines, &arguments, extension.as_deref())?,
         };
         if let Some(reading) = &reading {
@@ -394,7 +396,7 @@ impl Scope<'_> {
                 "cannot use subquery in CALL argument",
             ));
         }
-        let reading = choose_procedure(call, routines, &arguments)?;
+        let reading = choose_procedure(call, routines, &arguments, self.library_version())?;
         self.note_reading(call, &reading, &arguments);
         self.bind_rows(written, &mut arguments, Some(&reading))?;
         let slot = |place| match arguments[reading.places.iter().position(|it| *it == place)?].expr
@@ -467,14 +469,16 @@ fn choose_procedure(
     call: &Call,
     routines: Vec<std::rc::Rc<Routine>>,
     arguments: &[Typed],
+    version: base::ClusterVersion,
 ) -> Bound<Reading> {
     let name = &call.function;
-    let reading = choose(call, routines, arguments, None, &|_| false).and_then(|it| match it {
-        None if !signature::is_aggregate(&name.name) => {
-            signature::function(&name.to_string(), &types_of(arguments)).map(|_| None)
-        }
-        found => Ok(found),
-    });
+    let reading =
+        choose(call, routines, arguments, None, version, &|_| false).and_then(|it| match it {
+            None if !signature::is_aggregate(&name.name) => {
+                signature::function(&name.to_string(), &types_of(arguments)).map(|_| None)
+            }
+            found => Ok(found),
+        });
     let reading = reading.map_err(|mut error| {
         error.message = error.message.replacen("function", "procedure", 1);
         error

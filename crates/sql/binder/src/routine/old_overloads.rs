@@ -50,6 +50,7 @@ pub(super) fn choose(
     call: &Call,
     routines: Vec<Rc<Routine>>,
     arguments: &[Typed],
+    version: base::ClusterVersion,
 ) -> Bound<Option<Reading>> {
     // Of two that want the same types, the one with more of the right domains wins, and then the one without VARIADIC.
     let merit = |it: &Reading| {
@@ -78,7 +79,7 @@ pub(super) fn choose(
         domains: Vec::new(),
     }));
     let (name, with_library) = (call.function.to_string(), is_bare && call.names.is_empty());
-    let chosen =
-        signature::choose_routine(&name, with_library, &overloads, 0, &types_of(arguments))?;
+    let library = with_library.then_some(version);
+    let chosen = signature::choose_routine(&name, library, &overloads, 0, &types_of(arguments))?;
     Ok(chosen.map(|place| readings.swap_remove(place)))
 }

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use base::ClusterVersion;
 use catalog::{BoundName, Catalog, Oid, Parameter, ParameterMode, Routine, RoutineKind};
 use parser::ast::{Call, QualifiedName};
 use types::signature::{self, Pattern};
@@ -134,6 +135,19 @@ impl Scope<'_> {
         })
     }
 
+    /// The cluster version whose built-in functions compete with users' routines in this text.
+    pub(crate) fn library_version(&self) -> ClusterVersion {
+        let sees_new_built_ins = match &self.views {
+            Views::Expanding(view) => view.calls_new_built_ins,
+            Views::Running(bindings) => bindings.calls_new_built_ins,
+            Views::Outside | Views::Defining(_) => self.made_with.is_none(),
+        };
+        match sees_new_built_ins {
+            true => self.resolver.cluster_version(),
+            false => ClusterVersion::V7,
+        }
+    }
+
     /// As [`choose`], where a schema that the search path has before `pg_catalog` hides built-in functions.
     pub(super) fn choose_on_path(
         &self,
@@ -146,12 +160,20 @@ impl Scope<'_> {
         let heeds_path =
             matches!(self.views, Views::Outside | Views::Defining(_)) && self.made_with.is_none();
         let is_ahead = |it: &Routine| heeds_path && self.resolver.precedes_library(it.schema);
+        let version = self.library_version();
         if !matches!(self.views, Views::Defining(_)) {
-            return choose(call, routines, arguments, extension, &is_ahead);
+            return choose(call, routines, arguments, extension, version, &is_ahead);
         }
         // That text is stored, and there the bare name will mean the built-in function.
-        let now = choose(call, routines.clone(), arguments, extension, &is_ahead)?;
-        let later = choose(call, routines, arguments, extension, &|_| false);
+        let now = choose(
+            call,
+            routines.clone(),
+            arguments,
+            extension,
+            version,
+            &is_ahead,
+        )?;
+        let later = choose(call, routines, arguments, extension, version, &|_| false);
         let oid = |it: &Option<Reading>| it.as_ref().map(|it| it.routine.oid);
         if later.is_ok_and(|later| oid(&later) == oid(&now)) {
             return Ok(now);
@@ -229,6 +251,7 @@ pub fn rivals_of(routine: Oid, call: &Call, arguments: &[Typed], catalog: &Catal
             vec![routine.clone(), other.clone()],
             &arguments,
             None,
+            base::VersionRange::THIS_BUILD.newest,
             &|_| false,
         );
         matches!(chosen, Ok(Some(it)) if it.routine.oid == routine.oid)
@@ -243,12 +266,14 @@ pub fn rivals_of(routine: Oid, call: &Call, arguments: &[Typed], catalog: &Catal
 
 /// `None` if it means one of the library's functions. `routines` are in the order of the search path.
 /// `extension` is what the library calls an extension's function that the name leads to as well.
+/// Only the built-in functions of cluster `version` compete.
 /// `is_ahead` says whether a routine hides a built-in function that takes the same types.
 pub(super) fn choose(
     call: &Call,
     routines: Vec<Rc<Routine>>,
     arguments: &[Typed],
     extension: Option<&str>,
+    version: ClusterVersion,
     is_ahead: &dyn Fn(&Routine) -> bool,
 ) -> Bound<Option<Reading>> {
     let mut readings: Vec<Reading> = Vec::new();
@@ -292,7 +317,13 @@ pub(super) fn choose(
     let name = extension.unwrap_or(&written);
     let ahead = (readings.iter().take_while(|it| is_ahead(&it.routine))).count();
     let types = types_of(arguments);
-    let chosen = signature::choose_routine(name, with_library, &overloads, ahead, &types);
+    let chosen = signature::choose_routine(
+        name,
+        with_library.then_some(version),
+        &overloads,
+        ahead,
+        &types,
+    );
     let chosen = chosen.map_err(|mut error| {
         error.message = error.message.replacen(name, &written, 1);
         error

@@ -161,6 +161,7 @@ fn note_meanings(
         extensions: wording.extensions.borrow().iter().cloned().collect(),
         hidden_extensions: wording.hidden_extensions.borrow().iter().copied().collect(),
         has_old_overloads: wording.has_old_overloads,
+        calls_new_built_ins: wording.calls_new_built_ins,
         constraints: wording.constraints.iter().cloned().collect(),
     };
     let mut mentions = mentions.into_inner();

@@ -59,6 +59,16 @@ pub(super) fn define(library: &mut Library) {
 
 fn inquiries(library: &mut Library) {
     use Inquiry::*;
+    for (declaration, answer, inquiry) in [
+        (
+            "pg_get_ruledef(oid, bool?) -> text",
+            Value::Null,
+            RuleDefinition,
+        ),
+        ("pg_my_temp_schema() -> oid", 0.into(), TemporarySchema),
+    ] {
+        library.former_constant(declaration, answer, Service::Catalog(inquiry));
+    }
     let inquiries = [
         ("format_type(oid, int4) -> text", FormatType),
         ("oidvectortypes(oidvector) -> text", TypeList),
@@ -86,9 +96,7 @@ fn inquiries(library: &mut Library) {
         ("col_description(oid, int4) -> text", ColumnComment),
         ("pg_table_is_visible(oid) -> bool", IsClassVisible),
         ("pg_type_is_visible(oid) -> bool", IsTypeVisible),
-        ("pg_get_ruledef(oid, bool?) -> text", RuleDefinition),
         ("current_schema() -> name", CurrentSchema),
-        ("pg_my_temp_schema() -> oid", TemporarySchema),
         ("current_schemas(bool) -> name[]", CurrentSchemas),
         ("_pg_acl_lines(text[]) -> text[]", AclLines),
         ("acldefault(char, oid) -> text[]", DefaultPrivileges),

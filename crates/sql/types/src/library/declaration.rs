@@ -69,6 +69,9 @@ pub struct Declaration {
     pub extension: Option<&'static str>,
     /// The cluster version that it needs, unless every node has it.
     pub since: Option<base::ClusterVersion>,
+    /// What it always gives below cluster version 8, where it is no service yet, and in an expression
+    /// that was stored then.
+    pub former_answer: Option<crate::Value>,
     /// Operands that follow those that are written.
     pub implied: Vec<crate::Expr>,
     /// Whose rules it follows, if it depends on a locale. See [`super::Function::in_locale`].
@@ -78,6 +81,11 @@ pub struct Declaration {
 }
 
 impl Declaration {
+    /// Whether the library of this cluster version has it.
+    pub fn is_in(&self, version: base::ClusterVersion) -> bool {
+        self.since.is_none_or(|since| since <= version)
+    }
+
     /// Its twin for C.UTF-8, if it is the one for C.
     pub(super) fn twin(&self) -> Option<Self> {
         (self.locale == Some(Locale::C)).then(|| Self {
@@ -163,6 +171,7 @@ pub(super) fn parse(text: &str) -> Vec<Declaration> {
             columns: columns.clone(),
             extension: None,
             since: None,
+            former_answer: None,
             implied: Vec::new(),
             with_types: notes.contains("types"),
             with_now: notes.contains("now"),

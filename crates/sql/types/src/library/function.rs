@@ -117,7 +117,7 @@ impl Function {
                 assert!(!base::planted!("panic-in-a-function"), "a planted bug");
                 body(&self.arguments(returns, operands)?)
             }
-            _ => Err(SqlError::ill_typed()),
+            _ => (self.declaration().former_answer.clone()).ok_or_else(SqlError::ill_typed),
         }
     }
 

@@ -117,6 +117,7 @@ pub(crate) struct Library {
     extension: Option<&'static str>,
     implied: Vec<crate::Expr>,
     since: Option<ClusterVersion>,
+    former_answer: Option<Value>,
 }
 
 struct Definition {
@@ -187,6 +188,13 @@ impl Library {
         self.operation(declaration, move |_| Operation::Service(service));
     }
 
+    /// A service that was a constant function. See [`Declaration::former_answer`].
+    pub fn former_constant(&mut self, declaration: &str, answer: Value, service: Service) {
+        self.former_answer = Some(answer);
+        self.service(declaration, service);
+        self.former_answer = None;
+    }
+
     /// What the evaluator does by itself, given the type of the result.
     pub fn operation(
         &mut self,
@@ -230,6 +238,7 @@ impl Library {
         for mut declaration in declaration::parse(text) {
             (declaration.extension, declaration.implied) = (self.extension, self.implied.clone());
             declaration.since = self.since;
+            declaration.former_answer.clone_from(&self.former_answer);
             let name = declaration.name.clone();
             let function = self.register(declaration, body.clone());
             let qualified = self.extension.map(|it| format!("{it}.{name}"));

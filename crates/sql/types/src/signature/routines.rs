@@ -6,11 +6,12 @@ use super::{Pattern, candidates};
 use crate::{SqlError, Type};
 
 /// The place among `overloads` of the one that a call means, or `None` if it means the library's.
-/// That has a say only `with_library`, and then hides any overload that takes just the same types,
-/// except the first `ahead`, whose schemas the search path has before `pg_catalog`.
+/// That has a say only if `library` gives its cluster version, and then hides
+/// any overload that takes just the same types, except the first `ahead`, whose schemas the search
+/// path has before `pg_catalog`.
 pub fn choose_routine(
     name: &str,
-    with_library: bool,
+    library: Option<base::ClusterVersion>,
     overloads: &[Overload],
     ahead: usize,
     arguments: &[Option<Type>],
@@ -22,7 +23,7 @@ pub fn choose_routine(
     };
     let library = candidates(name, arguments)
         .into_iter()
-        .filter(|_| with_library);
+        .filter(|it| library.is_some_and(|version| it.function.declaration().is_in(version)));
     let mut library = Vec::from_iter(library.map(|it| Overload {
         patterns: it.patterns,
         domains: it.domains,

@@ -92,7 +92,7 @@ impl Editor<'_> {
         let has_exact =
             inputs.iter().any(|it| it.modifier().is_some()) && own.iter().any(|it| is_exact(it));
         own.retain(|it| !has_exact || is_exact(it));
-        let with_library = with_library && !has_exact;
+        let library = (with_library && !has_exact).then_some(self.names.cluster_version);
         let ahead = (own
             .iter()
             .take_while(|it| self.names.precedes_library(it.schema)))
@@ -112,7 +112,7 @@ impl Editor<'_> {
             .iter()
             .any(|it| matches!(it, RoutineType::Polymorphic(_)));
         let (support, declared, settled) =
-            match signature::choose_routine(&name.name, with_library, &overloads, ahead, &types)? {
+            match signature::choose_routine(&name.name, library, &overloads, ahead, &types)? {
                 Some(place) => {
                     self.require(Privileges::EXECUTE, own[place].oid)?;
                     let declared = own[place].returns.pattern();

@@ -103,20 +103,15 @@ async fn greet(
     }
     let server = credentials.sql_server();
     let end_point = server.end_point.clone();
-    let (stream, kind) = host::share_out(async move {
-        let mut stream = server.answer(socket).await?;
-        let kind = match tokio::time::timeout(STARTUP_WAIT, stream.peek())
-            .await
-            .ok()
-            .transpose()?
-        {
-            Some(opening) if pgwire::asks_for_replication(opening) => ClientKind::Feed,
-            _ => ClientKind::Sql,
-        };
-        Ok((stream, kind))
-    })
-    .await?;
+    let mut stream = host::share_out(async move { server.answer(socket).await }).await?;
     headway.note_step();
+    // This waits here, where a caller who is sent away is closed at once. A busy helping thread would
+    // keep its socket after its place had gone to another.
+    let opening = tokio::time::timeout(STARTUP_WAIT, stream.peek()).await;
+    let kind = match opening.ok().transpose()? {
+        Some(opening) if pgwire::asks_for_replication(opening) => ClientKind::Feed,
+        _ => ClientKind::Sql,
+    };
     Ok(Some(Encrypted {
         stream: stream.map_socket(TcpStream::into_std)?,
         address,

@@ -45,3 +45,8 @@ These are three turns of `idempotent` on 32 cores, with 2,048 clients.
 So they cost 7, 12 and 16% of the rate. Of the servers' CPU, the decoder is 2.6%, keeping the shards' tails 1.6%, making the log 1%, and reading the tails and the backup 0.4% each.
 The rest is that a lone transfer's change log is a fourth row, with a lock, three replicas and a place in the store. To reach 5%, a transaction whose row versions tell all that it did would have to write no log.
 That was not built.
+
+## A mistake
+
+The wait for the startup packet was at first on the threads that help with handshakes. In a flood of silent callers the coordinator then passed its bound on descriptors, probably because those threads closed sockets late.
+It now waits on the thread that sends callers away.

@@ -411,7 +411,8 @@ fn every_shard_resolves_four_times_a_second_while_any_commits_and_not_once_all_i
             let steps = (seen[20..].windows(2)).filter(|it| it[1][shard] > it[0][shard]);
             assert!((14..=18).contains(&steps.count()), "{seen:?}");
         }
-        cluster.sim.sleep(2 * A_WHILE).await;
+        // A coordinator looks for temporary storage once, a minute after it starts or the schema changes.
+        cluster.sim.sleep(5 * A_WHILE).await;
         let at_rest = resolved().await;
         cluster.sim.sleep(5 * A_WHILE).await;
         assert_eq!(resolved().await, at_rest);

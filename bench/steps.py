@@ -45,7 +45,7 @@ def report(coordinators: list[Timings]) -> None:
     if not any(it["commits"] for it in coordinators):
         return
     print("ms for each step: p50 and p99 | p99 at the median machine, and at nine tenths | at the slowest")
-    by_leader = defaultdict(list)
+    by_leader: dict[str, list[float]] = defaultdict(list)
     for timings in coordinators:
         for leader, times in timings["promises"].items():
             by_leader[leader] += times

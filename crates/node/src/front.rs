@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use base::{Host, LocalFuture};
-use coordinator::{CommitQueue, Coordinator};
+use coordinator::{CommitQueue, Coordinator, FirstCommitQueue};
 use oracle::LatestTerm;
 use pgwire::{HangUp, Seats, Service};
 use placement::Feed;
@@ -74,6 +74,7 @@ struct Shared {
     seats: Arc<Seats>,
     memory: engine::Memory,
     statistics: stats::Threads,
+    first_queue: FirstCommitQueue,
 }
 
 impl Front {
@@ -91,6 +92,7 @@ impl Front {
             seats: Arc::default(),
             memory: engine::Memory::new(settings.sql.max_all_held_bytes),
             statistics: stats::Threads::default(),
+            first_queue: FirstCommitQueue::default(),
             settings,
         };
         shared.statistics.serve(server);
@@ -164,7 +166,10 @@ impl Front {
         if queues.len() == queue {
             let ((shared, map), (thread, jobs)) = (parts(), mailbox());
             host.start_thread("commits", move |host| {
-                let queue = shared.join(&host, &map).0.open_commit_queue();
+                let queue = shared
+                    .join(&host, &map)
+                    .0
+                    .open_commit_queue(&shared.first_queue);
                 host.spawn(jobs.do_with((host.clone(), queue)));
             });
             queues.push(thread);

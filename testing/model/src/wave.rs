@@ -3,6 +3,11 @@
 //! A proxy locks the row, draws for both and prepares. An outsider locks, draws and commits in the ordinary
 //! way. A lock may be lost until it is prepared, the proxy may be aborted at any step, and decisions reach
 //! the oracle in any order, or never. The members' own additions are taken to keep nobody out.
+//!
+//! [`order`] has more members, who name only some of each other. [`turns`] has several rows, and shows that nobody starves.
+
+pub mod order;
+pub mod turns;
 
 use crate::search::Model;
 

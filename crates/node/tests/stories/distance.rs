@@ -25,10 +25,20 @@ struct Figures {
 
 /// The clients are in `region`, and the leaders in the first.
 fn measure(round_trips_ms: [u64; 3], region: usize, script: Script, clients: usize) -> Figures {
+    measure_among(20_000, round_trips_ms, region, script, clients)
+}
+
+fn measure_among(
+    accounts: i64,
+    round_trips_ms: [u64; 3],
+    region: usize,
+    script: Script,
+    clients: usize,
+) -> Figures {
     let sim = &Sim::new(0);
     let cluster = &Cluster::new(sim);
     sim.run(async {
-        let payments = Payments::open(cluster, round_trips_ms, 20_000).await;
+        let payments = Payments::open(cluster, round_trips_ms, accounts).await;
         let load = Load {
             regions: [&[0][..], &[1], &[2]][region],
             clients,
@@ -82,6 +92,24 @@ fn a_transfer_with_identity_keys_takes_three_crossings_however_many_clients_ther
 fn transfers_that_all_add_to_one_row_share_their_crossings() {
     let figures = measure(ROUND_TRIPS_MS, 0, WALLET_FEE, 64);
     assert!(figures.per_second > 1000, "{figures:?}");
+}
+
+/// A wave takes about 50 ms, so these are more than 128 to a wave.
+#[test]
+fn more_clients_at_one_row_make_larger_waves_and_not_longer_waits() {
+    let figures = measure(ROUND_TRIPS_MS, 0, WALLET_FEE, 256);
+    assert!(figures.median < Duration::from_millis(80), "{figures:?}");
+    assert!(figures.per_second > 3200, "{figures:?}");
+}
+
+/// Most transfers find one of their accounts in use, and a lock that is backdated over a crossing is refused.
+#[test]
+fn numbered_transfers_among_few_accounts_neither_collapse_nor_starve() {
+    for accounts in [20, 400] {
+        let figures = measure_among(accounts, ROUND_TRIPS_MS, 0, WALLET, 128);
+        assert!(figures.slowest < Duration::from_millis(500), "{figures:?}");
+        assert!(figures.per_second > 10 * 128, "{figures:?}");
+    }
 }
 
 #[test]

@@ -31,7 +31,9 @@
 
 mod machine;
 mod messages;
+mod neighbours;
 mod slots;
 
 pub use machine::{Action, Commit, Doubt, Ending, Event, Loan, Premises, Terms};
 pub use messages::{Finish, Mark, Outcome, Prepared, Promise};
+pub use neighbours::Neighbours;

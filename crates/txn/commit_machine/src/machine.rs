@@ -129,9 +129,12 @@ pub struct Commit {
 pub struct Loan(Decision);
 
 impl Loan {
-    /// Has whoever relies on this from now on commit only after `earlier`, or else abort that.
-    pub fn order_after(&mut self, earlier: Ticket) {
-        self.0.watchers.push(earlier);
+    /// The loan for the member at `place` of a wave. Those of `members` that commit will do so in that order.
+    pub fn for_member(&self, members: &[Ticket], place: usize) -> Self {
+        let (mut loan, named) = (self.0.clone(), crate::Neighbours::of(place, members.len()));
+        (loan.watchers).extend(named.watchers.into_iter().map(|it| members[it]));
+        loan.proxies.extend(named.next_head.map(|it| members[it]));
+        Self(loan)
     }
 }
 
@@ -189,6 +192,7 @@ impl Commit {
         let decision = &mut self.decision;
         if !decision.proxies.contains(&loan.ticket) {
             decision.proxies.push(loan.ticket);
+            decision.proxies.extend_from_slice(&loan.proxies);
             decision.above = decision.above.max(loan.above);
             decision.positions.extend_from_slice(&loan.positions);
             decision.watchers.extend(&loan.watchers);

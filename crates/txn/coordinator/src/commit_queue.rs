@@ -7,27 +7,61 @@
 //! turn's outcomes. Each transaction goes back with its outcome, to be freed where it was made.
 
 use std::future;
+use std::rc::Rc;
+use std::sync::{Arc, OnceLock};
 
 use base::waiting::Observer;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::blind::PendingCommits;
 use crate::blind::job::{Job, Outcome, Queued};
+use crate::blind::{PendingCommits, SharedCrowds};
 use crate::draws::DrawQueue;
 use crate::gathering::Gathering;
 use crate::{Coordinator, Timeouts, WriteSet};
 
 type WayBack = mpsc::UnboundedSender<Vec<(Job, Outcome)>>;
 
+type WayIn = mpsc::UnboundedSender<(Vec<Job>, WayBack)>;
+
 /// It holds at most one transaction for each client.
 #[derive(Clone)]
-pub struct CommitQueue(mpsc::UnboundedSender<(Vec<Job>, WayBack)>, DrawQueue);
+pub struct CommitQueue {
+    own: Entrances,
+    /// Those of the coordinator's first queue, which commits the members of all its waves.
+    first: Entrances,
+}
+
+#[derive(Clone)]
+struct Entrances {
+    commits: WayIn,
+    draws: DrawQueue,
+    crowds: SharedCrowds,
+}
+
+/// All of one coordinator's commit queues are opened with the same.
+#[derive(Clone, Default)]
+pub struct FirstCommitQueue(Arc<OnceLock<Entrances>>);
+
+/// Where one thread hands in its transactions.
+pub struct Lanes {
+    usual: Rc<Gathering<Job>>,
+    of_waves: Rc<Gathering<Job>>,
+}
 
 impl Coordinator {
     /// Starts committing, on this thread, whatever is put in the commit queue.
-    pub fn open_commit_queue(&self) -> CommitQueue {
-        let (sender, mut handed_in) = mpsc::unbounded_channel();
-        let commit_queue = CommitQueue(sender, self.draw_queue());
+    pub fn open_commit_queue(&self, first: &FirstCommitQueue) -> CommitQueue {
+        let (commits, mut handed_in) = mpsc::unbounded_channel();
+        let own = Entrances {
+            commits,
+            draws: self.draw_queue(),
+            crowds: self.0.waves.crowds(),
+        };
+        let first = first.0.get_or_init(|| own.clone()).clone();
+        if !first.commits.same_channel(&own.commits) {
+            (self.0.waves).leave_to(first.draws.clone(), first.crowds.clone());
+        }
+        let commit_queue = CommitQueue { own, first };
         let pending = PendingCommits::start(self);
         let (host, mut threads) = (self.0.host.clone(), Vec::<(WayBack, _)>::new());
         self.0.host.spawn(async move {
@@ -54,10 +88,18 @@ impl Coordinator {
 
     /// From now on, hands this thread's blind transactions to `commit_queue`.
     pub fn use_commit_queue(&self, commit_queue: CommitQueue) {
-        self.0.draw_queue.replace(Some(commit_queue.1.clone()));
+        self.0.draw_queue.replace(Some(commit_queue.own.draws));
         let (way_back, mut came_back): (WayBack, _) = mpsc::unbounded_channel();
-        let hand_in = move |jobs| drop(commit_queue.0.send((jobs, way_back.clone())));
-        (self.0.jobs).replace(Some(Gathering::start(&self.0.host, hand_in)));
+        let lane = |way_in: WayIn| {
+            let way_back = way_back.clone();
+            Gathering::start(&self.0.host, move |jobs| {
+                drop(way_in.send((jobs, way_back.clone())))
+            })
+        };
+        self.0.jobs.replace(Some(Lanes {
+            usual: lane(commit_queue.own.commits),
+            of_waves: lane(commit_queue.first.commits),
+        }));
         self.0.host.spawn(async move {
             while let Some(outcomes) = came_back.recv().await {
                 WriteSet::prefetch_all(outcomes.iter().map(|it| &it.0.write_set));
@@ -79,10 +121,14 @@ impl Coordinator {
             write_set.close_change_log(number, &self.0.host);
         }
         if self.0.jobs.borrow().is_none() {
-            self.use_commit_queue(self.open_commit_queue());
+            self.use_commit_queue(self.open_commit_queue(&FirstCommitQueue::default()));
         }
         let (answer, outcome) = oneshot::channel();
-        (self.0.jobs.borrow().as_ref().expect("it has a queue")).send(Job {
+        let lane = match self.0.jobs.borrow().as_ref().expect("it has a queue") {
+            lanes if write_set.is_in_a_wave() => lanes.of_waves.clone(),
+            lanes => lanes.usual.clone(),
+        };
+        lane.send(Job {
             write_set,
             timeouts,
             observer: Observer::current(),

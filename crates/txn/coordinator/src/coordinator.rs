@@ -12,10 +12,9 @@ use protocol::{KEEP_ALIVE_EVERY, KeepAlive, ToShard};
 
 use crate::acks::Acks;
 use crate::blind::Waves;
-use crate::blind::job::Job;
 use crate::change_log::LogNumbers;
+use crate::commit_queue::Lanes;
 use crate::draws::DrawQueue;
-use crate::gathering::Gathering;
 use crate::holds::Holds;
 use crate::{Interruption, TxnError};
 
@@ -50,7 +49,7 @@ pub struct Shared {
     pub holds: Rc<Holds>,
     pub plans: SharedCell<Option<Weak<dyn Plans>>>,
     /// The blind transactions that are about to go to this thread's commit queue.
-    pub jobs: SharedCell<Option<Rc<Gathering<Job>>>>,
+    pub jobs: SharedCell<Option<Lanes>>,
     pub(crate) waves: Waves,
     pub(crate) log_numbers: LogNumbers,
     pub(crate) draw_queue: SharedCell<Option<DrawQueue>>,

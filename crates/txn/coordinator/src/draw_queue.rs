@@ -10,8 +10,8 @@ use smallvec::smallvec;
 use tokio::sync::{mpsc, oneshot};
 use types::sequence::Run;
 
-use crate::draws::{Dating, DrawQueue, Drawn, Job, Share, Wants};
-use crate::{AddedRows, Coordinator, Counter, Rank, TxnError};
+use crate::draws::{Additions, Dating, DrawQueue, Drawn, Job, Request, Share, Wants};
+use crate::{Coordinator, Counter, Rank, TxnError};
 
 const MAX_MERGED: usize = 256;
 /// In a wide cluster one shard answers the draws of many coordinators, so each merges only this often.
@@ -23,7 +23,7 @@ impl Coordinator {
         loop {
             let wants = smallvec![(counter.clone(), wanted)];
             let run = self
-                .draw_each(wants, Dating::Any, AddedRows::new())
+                .draw_each(wants, Dating::Any, Additions::default())
                 .await?
                 .shares[0]
                 .run;
@@ -38,20 +38,25 @@ impl Coordinator {
         &self,
         wants: Wants,
         dating: Dating,
-        added_rows: AddedRows,
+        additions: Additions,
     ) -> Result<Drawn, TxnError> {
         let (answer, drawn) = oneshot::channel();
-        let _closed = self.draw_queue().0.send(Job {
+        let _closed = self.draw_queue().0.send(Request::Draw(Job {
             wants,
             dating,
-            added_rows,
+            additions,
             answer,
-        });
+        }));
         match drawn.await {
             Ok(drawn) => drawn,
             // The process is ending.
             Err(_) => std::future::pending().await,
         }
+    }
+
+    /// For a member of a wave that gives up its numbers.
+    pub fn leave_wave(&self, rank: Rank) {
+        let _closed = self.draw_queue().0.send(Request::Leave(rank));
     }
 
     /// That of the thread which commits for this one, or else its own.
@@ -64,17 +69,34 @@ impl Coordinator {
         (self.0.draw_queue.borrow_mut().get_or_insert_with(open)).clone()
     }
 
-    async fn merge_draws(self, mut queue: mpsc::UnboundedReceiver<Job>) {
-        let mut jobs = Vec::new();
-        while queue.recv_many(&mut jobs, MAX_MERGED).await > 0 {
-            let now = self.0.host.now();
-            self.draw_for_each(
-                jobs.drain(..)
-                    .filter_map(|it| self.join_wave(it, now))
-                    .collect(),
-            );
+    async fn merge_draws(self, mut queue: mpsc::UnboundedReceiver<Request>) {
+        let mut requests = Vec::new();
+        while queue.recv_many(&mut requests, MAX_MERGED).await > 0 {
+            self.sort_out(&mut requests);
             if let Some(round) = self.0.router.round().filter(|_| queue.len() < MAX_MERGED) {
                 self.0.host.sleep(round / MERGES_IN_A_ROUND).await;
+            }
+        }
+    }
+
+    /// Draws at once for those that need no wave.
+    fn sort_out(&self, requests: &mut Vec<Request>) {
+        let (now, crowds) = (self.0.host.now(), self.0.waves.crowds());
+        let (crowds, mut jobs) = (crowds.lock(), Vec::with_capacity(requests.len()));
+        let mut for_waves = Vec::new();
+        for request in requests.drain(..) {
+            match request {
+                Request::Draw(job) if !crowds.bar(&job.additions, now) => jobs.push(job),
+                request => for_waves.push(request),
+            }
+        }
+        drop(crowds);
+        self.draw_for_each(jobs);
+        for request in for_waves {
+            match (self.0.waves.elsewhere(), request) {
+                (Some(first), request) => drop(first.0.send(request)),
+                (None, Request::Draw(job)) => self.join_wave(job),
+                (None, Request::Leave(rank)) => self.0.waves.note_ended(rank),
             }
         }
     }
@@ -96,6 +118,14 @@ impl Coordinator {
                 None => totals.push((counter.clone(), *wanted)),
             }
         }
+        let is_alone = jobs.len() == 1;
+        let rank_at = |place| {
+            wave.map(|wave| Rank {
+                wave,
+                place,
+                is_alone,
+            })
+        };
         let abandoned = async {
             for job in &mut jobs {
                 job.answer.closed().await;
@@ -104,11 +134,11 @@ impl Coordinator {
         };
         let drawing = async { Some(self.draw_together(&totals, dating).await) };
         let Some(mut all) = or(abandoned, drawing).await else {
-            return;
+            let ranks = (0..jobs.len()).filter_map(rank_at);
+            return ranks.for_each(|rank| self.0.waves.note_ended(rank));
         };
-        let is_alone = jobs.len() == 1;
         for (place, Job { wants, answer, .. }) in jobs.into_iter().enumerate() {
-            let rank = wave.map(|wave| Rank { wave, place });
+            let rank = rank_at(place);
             let own = all.as_mut().map(|all| Drawn {
                 rank,
                 ..all.deal(&totals, &wants, is_alone)

@@ -42,16 +42,33 @@ pub enum Dating {
     Recent,
 }
 
+/// What decides whether a transaction draws in a wave. With no rows it never does.
+#[derive(Default)]
+pub struct Additions {
+    pub rows: AddedRows,
+    /// Whether it stands for several transactions.
+    pub is_batch: bool,
+    /// How often it has been refused, with other numbers.
+    pub refusals: u32,
+}
+
+#[expect(clippy::large_enum_variant, reason = "nearly all are draws")]
+pub(crate) enum Request {
+    Draw(Job),
+    /// A member will not commit with the numbers that it was given, so its wave need not wait for it.
+    Leave(Rank),
+}
+
 pub(crate) struct Job {
-    pub added_rows: AddedRows,
+    pub additions: Additions,
     pub wants: Wants,
     pub dating: Dating,
     pub answer: oneshot::Sender<Result<Drawn, TxnError>>,
 }
 
-/// It holds at most one job for each client.
+/// It holds at most two requests for each client.
 #[derive(Clone)]
-pub struct DrawQueue(pub(crate) mpsc::UnboundedSender<Job>);
+pub struct DrawQueue(pub(crate) mpsc::UnboundedSender<Request>);
 
 impl Job {
     pub fn is_abandoned(&self) -> bool {

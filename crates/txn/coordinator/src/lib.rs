@@ -68,15 +68,15 @@ mod views;
 mod watches;
 
 pub use blind::{
-    AddedRows, CommitBatch, Rank, Speculation, Timeouts, Upserts, WriteSet, WriteSetCommit,
-    WriteSetError,
+    AddedRows, CommitBatch, MAX_REFUSALS_OUTSIDE_WAVES, Rank, Speculation, Timeouts, Upserts,
+    WriteSet, WriteSetCommit, WriteSetError,
 };
 pub use cancel::CancelFlag;
 pub use change_log::{change_log_number, change_log_piece};
-pub use commit_queue::CommitQueue;
+pub use commit_queue::{CommitQueue, FirstCommitQueue};
 pub use coordinator::{Coordinator, Plans};
 pub use cursor::{Awaited, Opening};
-pub use draws::{Counter, Dating, Drawn, Share, Wants};
+pub use draws::{Additions, Counter, Dating, Drawn, Share, Wants};
 pub use early::{EarlyRow, Unproven};
 pub use epochs::PlanInUse;
 pub use error::{Interruption, TxnError};

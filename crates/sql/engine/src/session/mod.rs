@@ -85,6 +85,8 @@ pub struct Session {
     guess: Guess,
     /// How often the templated transaction that comes next has drawn its numbers in vain.
     redraws: u32,
+    /// Whether the last templated transaction that drew had a wave to itself, whose proxy may still hold its rows.
+    was_alone_in_a_wave: bool,
     /// A transaction that has met a conflict or a deadlock, until its retry begins.
     predecessor: Option<Predecessor>,
     /// The first run of a transaction that is about to be run again, for whatever cause.
@@ -175,6 +177,7 @@ impl Session {
             echoes: None,
             guess: Guess::Allowed,
             redraws: 0,
+            was_alone_in_a_wave: false,
             predecessor: None,
             first_run: None,
             cancel: Arc::default(),

@@ -113,6 +113,7 @@ impl Session {
             speculation_state,
             guess,
             redraws: _,
+            was_alone_in_a_wave: _,
             predecessor,
             first_run,
             // The connection takes these straight after the commit that brought them.

@@ -124,7 +124,6 @@ impl CommitBatch {
             upserts: _,
             is_batch: _,
             rank: _,
-            has_redrawn: _,
             log,
             backdated,
             has_row_locks,

@@ -310,9 +310,12 @@ impl PendingCommits {
             timeline.log(self.shared().host.now());
         }
         let echoes = pending.take_echoes();
+        let is_member = pending.queued.job.write_set.is_in_a_wave();
         pending.queued.answer(match ending {
             Ending::Committed(timestamp) => Ok(WriteSetCommit { timestamp, echoes }),
             Ending::Unknown => Err(WriteSetError::OutcomeUnknown(echoes)),
+            // Its proxy has ended, or a later member has overtaken it.
+            Ending::Aborted | Ending::Invalidated if is_member => Err(WriteSetError::Overtaken),
             Ending::Aborted | Ending::Invalidated => Err(WriteSetError::NeedsSnapshot),
         });
     }

@@ -17,6 +17,7 @@
 //! be committed in order, since its numbers would be stale once it had waited.
 
 mod batch;
+mod crowds;
 mod fallback;
 mod fused;
 mod in_order;
@@ -27,10 +28,13 @@ mod proxies;
 mod speculation;
 mod timeline;
 mod wave_leader;
+mod wave_queue;
 mod waves;
 mod write_set;
 
 pub use self::batch::CommitBatch;
+pub use self::crowds::MAX_REFUSALS_OUTSIDE_WAVES;
+pub(crate) use self::crowds::SharedCrowds;
 pub(crate) use self::fused::PendingCommits;
 pub use self::outcome::{Timeouts, WriteSetCommit, WriteSetError};
 pub use self::speculation::Speculation;

@@ -1,142 +1,240 @@
-//! Leads [waves](super::waves): has a proxy lock the crowded rows, draw for the members, and lend them its promise.
+//! Leads [waves](super::waves): has a proxy lock the rows that the [queue](super::wave_queue) names, draw for the
+//! members, and lend them its promise.
 
-use super::AddedRows;
-use super::waves::{CROSSINGS, Member, Wave, crowd_time};
-use crate::commit::Committing;
-use crate::commit_driver::drive;
-use crate::draws::Job;
-use crate::{Coordinator, Transaction};
-use base::{Instant, Key, SharedCell, Signal};
+use std::time::Duration;
+
+use base::{HashSet, Key};
 use commit_machine::{Action, Commit, Event};
 use futures_lite::future::{or, zip};
 use oracle::Stamp;
 use protocol::{Aim, Change, IfHeld, Lock, Mode, WriteBasis, Written};
-use std::rc::Rc;
-use std::time::Duration;
+use tokio::sync::oneshot;
 
-const MAX_MEMBERS: usize = 128;
-/// How long a proxy waits for its locks. It must outlast a queue of ordinary transactions, since its
+use super::wave_queue::Waiter;
+use super::waves::{CROSSINGS, Member};
+use crate::commit::Committing;
+use crate::commit_driver::drive;
+use crate::draws::Job;
+use crate::marks::Marks;
+use crate::{Coordinator, Transaction};
+
+/// How long a proxy waits for its first locks. It must outlast a queue of ordinary transactions, since its
 /// members would otherwise join that queue, and keep it long for ever.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(8);
 /// Across regions, each in that queue holds the row for several crossings, so a proxy waits for this many more.
-const LOCK_CROSSINGS: u32 = CROSSINGS * MAX_MEMBERS as u32;
-/// How often it looks meanwhile whether any member is left.
+const LOCK_CROSSINGS: u32 = CROSSINGS * 128;
+/// How often it looks meanwhile whether anyone still wants its anchor.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// How long it then waits for its members.
-const MEMBER_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long it waits for each later step: for its other rows, for its members to prepare, and for their decisions.
+const STEP_TIMEOUT: Duration = Duration::from_millis(250);
+/// The next wave begins once the last has been decided, or has taken this much longer than a turn usually does.
+const PATIENCE: Duration = Duration::from_millis(100);
+
+/// A proxy that has its members' rows, and those members in order.
+struct Formed {
+    proxy: Transaction,
+    members: Vec<Job>,
+}
+
+fn lock(row: &Key, if_held: IfHeld) -> (Key, Change) {
+    let (mode, aim) = (Mode::NoKeyUpdate, Aim::Row);
+    (row.clone(), Change::Lock(Lock { mode, aim, if_held }))
+}
 
 impl Coordinator {
-    /// Has `job` draw in a wave. It is returned if none of its rows is crowded.
-    pub(crate) fn join_wave(&self, job: Job, now: Instant) -> Option<Job> {
-        let (crowded, waiting) = (self.0.waves.crowded.borrow(), &self.0.waves.waiting);
-        let is_crowded = |row: &&Key| {
-            crowded.get(*row).is_some_and(|until| *until > now)
-                || (waiting.borrow().iter())
-                    .any(|(rows, jobs)| jobs.len() > 1 && rows.contains(row))
-        };
-        let rows = AddedRows::from_iter(job.added_rows.iter().filter(is_crowded).cloned());
-        if rows.is_empty() {
-            return Some(job);
-        }
-        let start = |rows: &AddedRows| {
-            self.0.host.spawn(self.clone().lead_waves(rows.clone()));
-            Vec::new()
-        };
-        waiting
-            .borrow_mut()
-            .entry(rows)
-            .or_insert_with_key(start)
-            .push(job);
-        None
+    /// Has `job` draw in the next wave that can serve it.
+    pub(crate) fn join_wave(&self, job: Job) {
+        self.0.waves.queue.borrow_mut().push(job);
+        self.start_leading();
     }
 
-    /// Starts one wave after another at `rows`, for as long as anyone waits for one.
-    async fn lead_waves(self, rows: AddedRows) {
+    fn start_leading(&self) {
+        if !self.0.waves.is_led.replace(true) {
+            self.0.host.spawn(self.clone().lead_waves());
+        }
+    }
+
+    /// Starts one wave after another, for as long as anyone needs one. Two at once would only split the rows between them.
+    async fn lead_waves(self) {
         let (host, waves) = (&self.0.host, &self.0.waves);
-        while !waves.waiting.borrow()[&rows].is_empty() {
-            let locking = or(self.lock_for_a_wave(&rows), self.deserted(&rows));
-            let timeout = LOCK_TIMEOUT + LOCK_CROSSINGS * self.crossing_time();
-            let proxy = host.timeout(timeout, locking).await;
-            let waiting = &mut *waves.waiting.borrow_mut();
-            let waiting = waiting.get_mut(&rows).expect("only this task removes them");
-            let members = Vec::from_iter(waiting.drain(..waiting.len().min(MAX_MEMBERS)));
-            let Ok(Some(proxy)) = proxy else {
-                // They will be refused, and wait for their locks in the ordinary way.
-                waves
-                    .crowded
-                    .borrow_mut()
-                    .retain(|row, _| !rows.contains(row));
-                self.draw_for_each(members.into_iter().chain(waiting.drain(..)).collect());
-                continue;
+        let choose_anchor = || waves.queue.borrow_mut().choose_anchor(host.now());
+        while let Some(anchor) = choose_anchor() {
+            let (turn, has_ended) = oneshot::channel::<()>();
+            host.spawn(self.clone().take_turn_at(anchor, turn));
+            let patience = waves.allow_for_turns(PATIENCE, &self.0.oracle);
+            let _or_goes_on_beside = host.timeout(patience, has_ended).await;
+        }
+        waves.is_led.set(false);
+    }
+
+    /// Makes a wave that begins with `anchor`, and drops `turn` once its members have been decided.
+    async fn take_turn_at(self, anchor: Key, turn: oneshot::Sender<()>) {
+        let (host, waves) = (&self.0.host, &self.0.waves);
+        let (began, held) = (host.now(), std::slice::from_ref(&anchor));
+        let deserted = async {
+            host.sleep(LOOK_EVERY).await;
+            while waves.queue.borrow().is_wanted(&anchor) {
+                let life = waves.crowd_time(&self.0.oracle);
+                (waves.crowds().lock()).note_shared(held.iter().cloned(), host.now(), life);
+                host.sleep(LOOK_EVERY).await;
+            }
+        };
+        let formed = match self.lock_in_order(held, deserted).await {
+            Some(proxy) => self.form_wave(proxy, held, None).await,
+            None => {
+                // They will be refused, and in the end wait for their locks in the ordinary way.
+                let jobs = waves.queue.borrow_mut().give_up(&anchor);
+                self.draw_for_each(jobs);
+                None
+            }
+        };
+        waves.queue.borrow_mut().release_anchor(&anchor);
+        self.serve_the_rest();
+        if let Some(formed) = formed {
+            let on_decided = || {
+                waves.note_turn(host.now() - began);
+                drop(turn);
             };
-            if members.len() > 1 {
-                let until = host.now() + crowd_time(&self.0.oracle);
-                (waves.crowded.borrow_mut()).extend(rows.iter().map(|row| (row.clone(), until)));
-            }
-            host.spawn(self.clone().run_wave(proxy, members));
-        }
-        waves.waiting.borrow_mut().remove(&rows);
-    }
-
-    /// Resolves once all who waited for a wave at `rows` have gone.
-    async fn deserted(&self, rows: &AddedRows) -> Option<Transaction> {
-        loop {
-            self.0.host.sleep(LOOK_EVERY).await;
-            if self.0.waves.waiting.borrow()[rows]
-                .iter()
-                .all(Job::is_abandoned)
-            {
-                return None;
-            }
+            self.run_wave(formed, on_decided).await;
         }
     }
 
-    /// A proxy is no session's, and its rows may be those of several transactions. So it waits for a
-    /// running transaction only while it holds nothing: it lets go, and begins again with that row.
-    async fn lock_for_a_wave(&self, rows: &AddedRows) -> Option<Transaction> {
-        let mut rows = rows.clone();
-        'afresh: loop {
+    /// Makes a wave that begins with the rows of `waiter`, which was stuck at `stuck_at`.
+    async fn escort(self, mut waiter: Waiter, stuck_at: Key) {
+        base::rare!("txn: a transaction that waves have passed over gets an escort");
+        let rows = waiter.job.additions.rows.clone();
+        // A batch could deadlock where its client could not. It will be refused, and tried in halves.
+        let proxy = match waiter.job.additions.is_batch {
+            true => None,
+            false => self.lock_in_order(&rows, waiter.job.answer.closed()).await,
+        };
+        let formed = match proxy {
+            Some(proxy) => self.form_wave(proxy, &rows, Some(waiter)).await,
+            None => {
+                self.draw_for_each(vec![waiter.job]);
+                None
+            }
+        };
+        self.0.waves.queue.borrow_mut().release_escort(&stuck_at);
+        self.serve_the_rest();
+        if let Some(formed) = formed {
+            self.run_wave(formed, || ()).await;
+        }
+    }
+
+    /// Is called whenever a proxy has stopped locking, since it may have left some behind.
+    fn serve_the_rest(&self) {
+        let escorted = self.0.waves.queue.borrow_mut().take_escorted();
+        for (waiter, stuck_at) in escorted {
+            self.0.host.spawn(self.clone().escort(waiter, stuck_at));
+        }
+        self.start_leading();
+    }
+
+    /// A new proxy that has waited for each of `rows` in turn, unless it was `deserted` first.
+    async fn lock_in_order(
+        &self,
+        rows: &[Key],
+        deserted: impl Future<Output = ()>,
+    ) -> Option<Transaction> {
+        let locking = async {
             let start = Stamp::new(self.0.oracle.ticket().await.ok()?.0, self.likely_catalog());
-            let mut proxy = Transaction::new(&self.0, start, WriteBasis::Blind);
-            for place in 0..rows.len() {
-                let if_held = if place == 0 {
-                    IfHeld::Wait
-                } else {
-                    IfHeld::Skip
-                };
-                let (mode, aim) = (Mode::NoKeyUpdate, Aim::Row);
-                let lock = (
-                    rows[place].clone(),
-                    Change::Lock(Lock { mode, aim, if_held }),
-                );
-                if proxy.write(vec![lock]).await.ok()? == [Written::Skipped] {
-                    rows[..=place].rotate_right(1);
-                    continue 'afresh;
-                }
+            let mut proxy = Transaction::new(&self.0, start, WriteBasis::Newest);
+            // Its locks must be logged, since others will rely on them.
+            proxy.marks = Marks::Forgone;
+            for row in rows {
+                proxy.write(vec![lock(row, IfHeld::Wait)]).await.ok()?;
             }
-            return Some(proxy);
-        }
+            Some(proxy)
+        };
+        let giving_up = async {
+            deserted.await;
+            None
+        };
+        let timeout = LOCK_TIMEOUT + LOCK_CROSSINGS * self.crossing_time();
+        (self.0.host.timeout(timeout, or(locking, giving_up)))
+            .await
+            .ok()?
     }
 
-    async fn run_wave(self, proxy: Transaction, jobs: Vec<Job>) {
+    /// Has a proxy that has the rows `held` take what it can of the waiters' other rows. `None` if that serves nobody.
+    async fn form_wave(
+        &self,
+        mut proxy: Transaction,
+        held: &[Key],
+        escorted: Option<Waiter>,
+    ) -> Option<Formed> {
+        let (host, waves) = (&self.0.host, &self.0.waves);
+        let mut members = Vec::from_iter(escorted);
+        members.extend(waves.queue.borrow_mut().take_candidates(held));
+        let mut rows = waves.queue.borrow().rows_to_lock(&members, host.now());
+        rows.retain(|row| !held.contains(row));
+        let is_unlocked = |row: &Key| !held.contains(row) && rows.binary_search(row).is_err();
+        // Locks are backdated to the latest timestamp at hand, which may be older than the last wave's commits.
+        let now =
+            (members.iter().flat_map(Waiter::rows).any(is_unlocked)).then(|| self.0.oracle.now());
+        let locking = async {
+            let missed = lock_if_free(&mut proxy, rows).await?;
+            if let Some(now) = now {
+                now.await.ok()?;
+            }
+            Some(missed)
+        };
+        let Ok(Some(missed)) = host.timeout(self.step_timeout(), locking).await else {
+            self.draw_for_each(members.into_iter().map(|it| it.job).collect());
+            return None;
+        };
+        let (queue, life) = (
+            &mut *waves.queue.borrow_mut(),
+            waves.crowd_time(&self.0.oracle),
+        );
+        queue.note_wave(&members, host.now(), life);
+        queue.pass_over(&mut members, &missed);
+        (!members.is_empty()).then(|| Formed {
+            proxy,
+            members: members.into_iter().map(|it| it.job).collect(),
+        })
+    }
+
+    fn step_timeout(&self) -> Duration {
+        STEP_TIMEOUT + CROSSINGS * self.crossing_time()
+    }
+
+    async fn run_wave(&self, Formed { proxy, members }: Formed, on_decided: impl FnOnce()) {
         base::rare!("txn: a wave takes a turn at a crowded row");
-        let (host, running, id) = (&self.0.host, &self.0.waves.running, proxy.id());
-        let wave = Rc::new(Wave {
-            members: SharedCell::new(jobs.iter().map(|_| Member::Expected).collect()),
-            changed: Signal::default(),
-        });
-        running.borrow_mut().insert(id, wave.clone());
-        host.spawn(self.clone().draw_for(jobs, Some(id)));
+        let (host, waves, id) = (&self.0.host, &self.0.waves, proxy.id());
+        let wave = waves.begin(id, members.len());
+        host.spawn(self.clone().draw_for(members, Some(id)));
         let mut proxy = Committing::new(&proxy, Commit::of_proxy(id));
-        let timeout = MEMBER_TIMEOUT + CROSSINGS * self.crossing_time();
+        let timeout = self.step_timeout();
         let preparing = host.timeout(timeout, proxy.prepare());
         let gathering = wave.until_none_is(|it| matches!(it, Member::Expected));
         let (action, _some_are_late) = zip(preparing, host.timeout(timeout, gathering)).await;
         wave.proceed(matches!(action, Ok(Ok(Action::Lend))).then(|| proxy.commit.loan()));
         let deciding = wave.until_none_is(|it| matches!(it, Member::Deciding));
         let _or_they_are_aborted = host.timeout(timeout, deciding).await;
-        running.borrow_mut().remove(&id);
+        waves.end(id);
+        on_decided();
         let action = proxy.commit.step(Event::GaveUp);
         drive(&self.0.oracle, &mut proxy, action).await;
     }
+}
+
+/// Waits only for holders that are committing. Returns the rows that others hold.
+async fn lock_if_free(proxy: &mut Transaction, rows: Vec<Key>) -> Option<HashSet<Key>> {
+    if rows.is_empty() {
+        return Some(HashSet::default());
+    }
+    let if_held = match base::planted!("wait-for-all-of-a-waves-rows") {
+        true => IfHeld::Wait,
+        false => IfHeld::Skip,
+    };
+    let locks = rows.iter().map(|row| lock(row, if_held)).collect();
+    let answers = rows.into_iter().zip(proxy.write(locks).await.ok()?);
+    Some(
+        answers
+            .filter(|it| it.1 == Written::Skipped)
+            .map(|it| it.0)
+            .collect(),
+    )
 }

@@ -1,53 +1,54 @@
-//! Lets numbered transactions that all add to one ordinary row share a turn at it, as a *wave*.
+//! Lets numbered transactions that add to busy ordinary rows share one turn at them, as a *wave*.
 //!
-//! Each must draw under the row's lock, and commit in the order of its numbers. One at a time, each would
-//! hold the row for two durable rounds. Instead a [proxy](super::proxies) queues for the row, and then draws for all
-//! that are waiting. These *members* prepare side by side, in an escrow that the proxy's lock keeps to them.
+//! Each must draw under its rows' locks, and commit in the order of its numbers. One at a time, each would
+//! hold a row for two durable rounds. Instead a [proxy](super::proxies) [locks the rows](super::wave_queue), and then draws for all
+//! that are waiting. These *members* prepare side by side, in escrows that the proxy's locks keep to them.
 //! They then ask for their decisions together, by rank.
 //!
 //! ```text
-//! proxy    wait for the lock | draw, and prepare |                          | abort
-//! members  wait for numbers          | prepare   | decide: 0, 1, 2, ...     |
+//! proxy    wait for one row | take the others | draw, and prepare |                      | abort
+//! members  wait for numbers                           | prepare   | decide: 0, 1, 2, ... |
 //! ```
 //!
-//! Each names the earlier members as its watchers, so the oracle aborts any that it overtakes. Each has a commit
-//! of its own, and may fail alone. Its other locks are backdated as usual.
+//! Each names some of the others in its decision, so that the oracle [aborts any that is overtaken](commit_machine::Neighbours).
+//! Each has a commit of its own, and may fail alone. Its locks on rows that the proxy lacks are backdated as usual.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{HashMap, Instant, Key, SharedCell, Signal, SlotRange, TxnId};
+use base::{HashMap, Instant, SharedCell, Signal, SlotRange, TxnId};
 use commit_machine::Loan;
 use oracle::Ticket;
 
-use super::{AddedRows, Rank, WriteSet};
-use crate::draws::Job;
+use super::wave_queue::WaveQueue;
+use super::{Rank, SharedCrowds, WriteSet};
+use crate::draws::DrawQueue;
 
-/// A row is crowded once so many backdated additions to it have been refused within [`CROWD_TIME`],
-/// or one has been refused twice. A crowd that has left the fast path makes few refusals.
-const CROWD: u32 = 4;
-/// It stays so for this long after a wave with several members.
+/// How long a row stays crowded, beyond the time for [two turns](Waves::allow_for_turns).
 const CROWD_TIME: Duration = Duration::from_millis(200);
-/// Across regions, that and the wait for members are longer by this many [crossings](oracle::Client::crossing_time).
+/// Across regions, timeouts are longer by this many [crossings](oracle::Client::crossing_time).
 /// A wave makes four: to lock, to draw, to prepare and to decide.
 pub(crate) const CROSSINGS: u32 = 4;
-const MAX_COUNTED: usize = 1024;
-/// Those of one commit queue.
+/// A turn that took longer was held up by some long transaction, and says nothing of the next.
+const MAX_USUAL_TURN: Duration = Duration::from_millis(500);
+
+/// Those of one commit queue. Only a coordinator's first has any, since a turn costs the same however few share it.
 #[derive(Default)]
 pub struct Waves {
-    refusals: SharedCell<HashMap<Key, u32>>,
-    counted_until: Cell<Instant>,
-    /// Until when each row counts as crowded.
-    pub(super) crowded: SharedCell<HashMap<Key, Instant>>,
-    /// Those who wait for the next wave at some crowded rows.
-    pub(super) waiting: SharedCell<HashMap<AddedRows, Vec<Job>>>,
-    pub(super) running: SharedCell<HashMap<TxnId, Rc<Wave>>>,
+    pub(super) queue: SharedCell<WaveQueue>,
+    /// That of the coordinator's first commit queue, unless this is it.
+    first: SharedCell<Option<DrawQueue>>,
+    /// Whether a task is starting waves for the queue.
+    pub(super) is_led: Cell<bool>,
+    /// How long the last wave took, from asking for its anchor to its decisions. It includes other coordinators' turns.
+    last_turn: Cell<Duration>,
+    running: SharedCell<HashMap<TxnId, Rc<Wave>>>,
 }
 
 pub(super) struct Wave {
-    pub(super) members: SharedCell<Vec<Member>>,
-    pub(super) changed: Signal,
+    members: SharedCell<Vec<Member>>,
+    changed: Signal,
 }
 
 /// Lets a member ask for its commit, relying on the proxy's loan. With `None` it must give up.
@@ -60,11 +61,35 @@ pub(super) enum Member {
     Gone,
 }
 
-pub(crate) fn crowd_time(oracle: &oracle::Client) -> Duration {
-    CROWD_TIME + CROSSINGS * oracle.crossing_time()
-}
-
 impl Waves {
+    pub fn crowds(&self) -> SharedCrowds {
+        self.queue.borrow().crowds.clone()
+    }
+
+    /// Leaves all waves to the commit queue that has `draws` and `crowds`.
+    pub fn leave_to(&self, draws: DrawQueue, crowds: SharedCrowds) {
+        self.first.replace(Some(draws));
+        self.queue.borrow_mut().crowds = crowds;
+    }
+
+    /// Where to send whatever concerns a wave, unless that is here.
+    pub fn elsewhere(&self) -> Option<DrawQueue> {
+        self.first.borrow().clone()
+    }
+
+    /// `time`, and as long again as two turns take.
+    pub(super) fn allow_for_turns(&self, time: Duration, oracle: &oracle::Client) -> Duration {
+        time + CROSSINGS * oracle.crossing_time() + 2 * self.last_turn.get()
+    }
+
+    pub(super) fn note_turn(&self, time: Duration) {
+        self.last_turn.set(time.min(MAX_USUAL_TURN));
+    }
+
+    pub(super) fn crowd_time(&self, oracle: &oracle::Client) -> Duration {
+        self.allow_for_turns(CROWD_TIME, oracle)
+    }
+
     /// Notes that the shard with `slots` would not backdate the locks of `write_set`.
     pub fn note_refusal(
         &self,
@@ -73,31 +98,22 @@ impl Waves {
         now: Instant,
         oracle: &oracle::Client,
     ) {
-        let until = now + crowd_time(oracle);
-        let (refusals, crowded) = (
-            &mut *self.refusals.borrow_mut(),
-            &mut *self.crowded.borrow_mut(),
-        );
-        if now >= self.counted_until.get() || refusals.len() >= MAX_COUNTED {
-            refusals.clear();
-            crowded.retain(|_, until| *until > now);
-            self.counted_until.set(until);
-        }
-        let mut rows = write_set.added_rows();
-        rows.retain(|it| slots.contains(it.slot()));
-        // A row that is known to be crowded explains the refusal. If the others were blamed too, the
-        // transaction would get a wave to itself, which across regions holds the row for long.
-        let is_crowded = |row: &Key| crowded.get(row).is_some_and(|until| *until > now);
-        if !oracle.crossing_time().is_zero() && rows.iter().any(is_crowded) {
-            rows.retain(|it| is_crowded(it));
-        }
-        for row in rows {
-            let count = refusals.entry(row.clone()).or_default();
-            *count += 1;
-            if *count >= CROWD || write_set.has_redrawn {
-                crowded.insert(row, until);
-            }
-        }
+        let rows = write_set.added_rows().into_iter();
+        let rows = rows.filter(|it| slots.contains(it.slot()));
+        (self.crowds().lock()).note_refusal(rows, now, self.crowd_time(oracle));
+    }
+
+    pub(super) fn begin(&self, proxy: TxnId, members: usize) -> Rc<Wave> {
+        let wave = Rc::new(Wave {
+            members: SharedCell::new((0..members).map(|_| Member::Expected).collect()),
+            changed: Signal::default(),
+        });
+        self.running.borrow_mut().insert(proxy, wave.clone());
+        wave
+    }
+
+    pub(super) fn end(&self, proxy: TxnId) {
+        self.running.borrow_mut().remove(&proxy);
     }
 
     /// Calls `proceed` once it is the turn of a member that has prepared.
@@ -132,14 +148,21 @@ impl Wave {
     }
 
     /// Lets the members that have prepared proceed, on the loan of a proxy that has. The others are too late.
-    pub(super) fn proceed(&self, mut loan: Option<Loan>) {
-        let count = self.members.borrow().len();
+    pub(super) fn proceed(&self, loan: Option<Loan>) {
+        let (count, mut tickets, mut prepared) = (self.members.borrow().len(), vec![], vec![]);
         for place in 0..count {
             if let Member::Prepared(ticket, proceed) = self.replace(place, Member::Gone) {
                 self.replace(place, Member::Deciding);
-                proceed(loan.as_ref());
-                loan.iter_mut().for_each(|it| it.order_after(ticket));
+                tickets.push(ticket);
+                prepared.push(proceed);
             }
+        }
+        for (place, proceed) in prepared.into_iter().enumerate() {
+            proceed(
+                loan.as_ref()
+                    .map(|it| it.for_member(&tickets, place))
+                    .as_ref(),
+            );
         }
     }
 }

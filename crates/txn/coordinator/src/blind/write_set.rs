@@ -39,8 +39,6 @@ pub struct WriteSet {
     pub(super) has_row_locks: bool,
     /// Its place in a wave, if it has drawn its numbers in one.
     pub(super) rank: Option<Rank>,
-    /// Whether it has been refused before, with other numbers.
-    pub(super) has_redrawn: bool,
     /// What change feeds are to be told of it.
     pub(super) log: ChangeLog,
 }
@@ -62,6 +60,8 @@ pub struct Rank {
     /// The wave's proxy.
     pub(crate) wave: TxnId,
     pub(crate) place: usize,
+    /// Whether the wave has no other member.
+    pub is_alone: bool,
 }
 
 impl WriteSet {
@@ -87,7 +87,6 @@ impl WriteSet {
             is_batch: false,
             has_row_locks: false,
             rank: None,
-            has_redrawn: false,
             log: ChangeLog::default(),
         }
     }
@@ -197,13 +196,13 @@ impl WriteSet {
         (self.additions(self.backdated_count())).all(|(place, _)| place < within)
     }
 
+    pub(crate) fn is_in_a_wave(&self) -> bool {
+        self.rank.is_some()
+    }
+
     /// All of its numbers must have been drawn with that rank.
     pub fn set_rank(&mut self, rank: Option<Rank>) {
         self.rank = rank;
-    }
-
-    pub fn note_redrawn(&mut self) {
-        self.has_redrawn = true;
     }
 
     /// Whether it has any [added rows](Self::added_rows).

@@ -14,7 +14,7 @@ use std::time::Duration;
 use base::{Host, Timestamp};
 use catalog::{Oid, Sequence};
 use catalog_store::counter;
-use coordinator::{AddedRows, CatalogEpoch, Coordinator, Dating, Drawn, Rank, Receipt};
+use coordinator::{Additions, CatalogEpoch, Coordinator, Dating, Drawn, Rank, Receipt};
 use futures_util::future::join_all;
 use smallvec::{SmallVec, smallvec};
 use types::sequence::{Position, Run};
@@ -118,6 +118,7 @@ impl BlindDraws {
 
     /// For one that has left no trace, and whose client has been shown none of its numbers.
     pub async fn keep_none(self, host: &Host, coordinator: &Coordinator) {
+        self.rank.inspect(|it| coordinator.leave_wave(*it));
         self.give_back(host, coordinator, |it| it.receipt).await;
     }
 
@@ -176,13 +177,13 @@ impl SessionState {
     pub(crate) async fn draw_for(
         &self,
         (tally, epoch): (&Tally, CatalogEpoch),
-        added_rows: AddedRows,
+        additions: Additions,
         coordinator: &Coordinator,
     ) -> Result<(), Failure> {
         let shortfall = tally.shortfall(self, epoch);
         let wants = shortfall.iter().map(|(it, count)| (counter(it), *count));
         let drawn = coordinator
-            .draw_each(wants.collect(), Dating::Recent, added_rows)
+            .draw_each(wants.collect(), Dating::Recent, additions)
             .await?;
         self.blind_draws.replace_with(|earlier| BlindDraws {
             since: earlier.since,
@@ -222,7 +223,7 @@ impl Services<'_> {
             let drawing = (self.executor.coordinator).draw_each(
                 counters.collect(),
                 Dating::Recent,
-                AddedRows::new(),
+                Additions::default(),
             );
             let drawn = drawing.await?;
             self.session_state

@@ -1,9 +1,13 @@
 //! Draws the numbers of transactions that follow templates, and keeps them or gives them back.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use catalog::Oid;
-use coordinator::{AddedRows, CatalogEpoch, Timeouts, WriteSet, WriteSetCommit, WriteSetError};
+use coordinator::{
+    AddedRows, Additions, CatalogEpoch, MAX_REFUSALS_OUTSIDE_WAVES, Timeouts, WriteSet,
+    WriteSetCommit, WriteSetError,
+};
 
 use super::{Pipeline, Templated};
 use crate::execute::{Tally, Unexpected};
@@ -15,6 +19,9 @@ use crate::{Failure, Prepared, Session};
 /// How often one may draw again that has failed in a wave. Run in the ordinary way, it would hold the
 /// crowded row for as long as a whole wave does.
 const MAX_REDRAWS_IN_WAVES: u32 = 5;
+/// About how long after a wave's commits a lock can be backdated on its rows again, within a region. A client that
+/// did not wait so long would be refused for its own last wave, and so need one for each transaction.
+const WAKE_OF_A_WAVE: Duration = Duration::from_millis(30);
 
 /// The statement that has used a pipeline's first number.
 pub(super) struct FirstDraw {
@@ -28,6 +35,7 @@ pub struct WantedNumbers {
     tally: Tally,
     epoch: CatalogEpoch,
     added_rows: AddedRows,
+    is_batch: bool,
     /// That of the statement whose forecast this is, if it is one.
     forecaster: Option<Rc<TrackRecord>>,
 }
@@ -95,10 +103,12 @@ impl Pipeline {
     }
 
     pub fn into_wanted_numbers(self) -> WantedNumbers {
+        let write_set = self.batch.into_write_set();
         WantedNumbers {
             tally: self.tally,
-            epoch: self.batch.catalog_epoch(),
-            added_rows: self.batch.into_write_set().added_rows(),
+            epoch: write_set.catalog_epoch(),
+            added_rows: write_set.added_rows(),
+            is_batch: write_set.is_batch(),
             forecaster: None,
         }
     }
@@ -127,6 +137,7 @@ impl Session {
             tally: Tally::forecast(&counts, &plan.plan_context.catalog)?,
             epoch: txn.epoch,
             added_rows,
+            is_batch: false,
             forecaster: Some(next.track_record.clone()),
         })
     }
@@ -154,16 +165,21 @@ impl Session {
         if !state.blind_draws.borrow().is_empty() {
             self.give_back_numbers().await;
         }
-        // To wait for a wave is to wait for a lock.
-        let may_wait = state.variables.timeouts().lock.is_none();
-        let rows = may_wait.then(|| std::mem::take(&mut wanted.added_rows));
-        let rows = rows.unwrap_or_default();
-        (state.draw_for(
-            (&wanted.tally, wanted.epoch),
-            rows,
-            self.engine.coordinator(),
-        ))
-        .await
+        let additions = match self.may_wait_for_waves() {
+            true => Additions {
+                rows: std::mem::take(&mut wanted.added_rows),
+                is_batch: wanted.is_batch,
+                refusals: self.redraws,
+            },
+            false => Additions::default(),
+        };
+        let coordinator = self.engine.coordinator();
+        (state.draw_for((&wanted.tally, wanted.epoch), additions, coordinator)).await
+    }
+
+    /// To wait for a wave is to wait for a lock.
+    fn may_wait_for_waves(&self) -> bool {
+        self.session_state.variables.timeouts().lock.is_none()
     }
 
     /// Gives back the numbers of a pipeline that has left no trace.
@@ -184,6 +200,12 @@ impl Session {
         let (engine, state) = (&self.engine, &self.session_state);
         let redraws = std::mem::take(&mut self.redraws);
         state.blind_draws.borrow_mut().answer_to(forecast);
+        let rank = state.blind_draws.borrow().rank();
+        let is_alone = rank.is_some_and(|it| it.is_alone);
+        let follows_its_own_wave = std::mem::replace(&mut self.was_alone_in_a_wave, is_alone);
+        let goes_to_a_wave = may_join_a_wave
+            && self.may_wait_for_waves()
+            && (redraws + 1 >= MAX_REFUSALS_OUTSIDE_WAVES || rank.is_some());
         let max_redraws = match &*state.blind_draws.borrow() {
             draws if draws.rank().is_some() => MAX_REDRAWS_IN_WAVES,
             draws if draws.is_bleak() && !may_join_a_wave => 0,
@@ -198,7 +220,16 @@ impl Session {
                     .await;
             }
             Some(_) if is_batch => self.give_back_numbers().await,
+            // It need not pause, since the wave's proxy will wait for its rival.
+            Some(WriteSetError::Overtaken) if redraws < max_redraws && goes_to_a_wave => {
+                self.give_back_numbers().await;
+                self.redraws = redraws + 1;
+            }
             Some(WriteSetError::Overtaken) if redraws < max_redraws => {
+                if follows_its_own_wave && !base::planted!("stay-in-waves-alone") {
+                    let crossings = 2 * engine.coordinator().crossing_time();
+                    engine.host().sleep(WAKE_OF_A_WAVE + crossings).await;
+                }
                 let is_ready = Box::pin(make_ready_to_draw_again(engine, state)).await;
                 self.redraws = if is_ready || may_join_a_wave {
                     redraws + 1
@@ -221,9 +252,6 @@ impl Session {
     ) -> Option<Result<WriteSetCommit, WriteSetError>> {
         assert!(!tally.has_stand_ins(), "its numbers have been drawn");
         write_set.set_rank(self.session_state.blind_draws.borrow().rank());
-        if self.redraws > 0 {
-            write_set.note_redrawn();
-        }
         let kind = (write_set.is_batch(), write_set.may_join_a_wave());
         if let Some(first) = first_draw.filter(|_| !write_set.is_batch()) {
             self.note_usage(first, tally, &write_set);

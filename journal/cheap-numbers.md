@@ -54,4 +54,5 @@ Predicting conflicts at the coordinator, and sending those transfers straight to
 ## What went wrong
 
 - Reading the code for `CACHE` showed that [a failed transaction got its cached number again](bugs/cached-number-given-again.md).
+- At first any draw raised the reserve to its own size. So after one of 500, a recovery used up a sequence that ends at 1,000, and two stories of `discarded_draws` failed. The rate now counts only above 1,024, and takes at most an eighth of what is left.
 - The story that catches `gather-again-in-another-epoch` stopped catching it, since its transaction was now gathered once. It now runs both ways.

@@ -76,6 +76,7 @@ A `Parse` could be answered from a cached plan with no crossing, but it would th
 ## Open
 
 - `wallet-fee` keeps only 53% across regions. Its waves follow one another, and each takes about five crossings. To overlap them, one proxy would have to hold the row for several.
+- These figures precede the carried commit. A proxy skips a row that a carried transaction has marked, where it waits for one that is prepared.
 - Coordinators take turns, so a wave's latency grows with their number. Three were tried.
 - Only additions share a wave. A busy row that is updated with a guard or `RETURNING` before a `nextval` still goes one at a time.
 - A wave fails as a whole if one of its proxy's shards does not answer within 250 ms. Its members then draw again.

@@ -38,6 +38,8 @@ use crate::resolved::counters::Counter;
 const MIN_RESERVE: u64 = 32;
 /// The reserve doubles whenever draws outrun the log, up to this. Only its rate takes it further.
 const MAX_RESERVE: u64 = 1024;
+/// Its rate reserves at most one in this many of the numbers that it has left.
+const SHARE_OF_THE_REST: u64 = 8;
 /// A sequence that has not moved for this long gives back its reserve, and leaves memory.
 const IDLE_TIME: Duration = Duration::from_secs(1);
 
@@ -272,6 +274,7 @@ impl OpenSequence {
         }
         state.used += u128::from(run.count_left());
         let lately = state.rate.note(run.count_left(), leader.node.host.now());
+        let lately = reserve_for_rate(progression, state.position, lately);
         if state.used + u128::from(state.reserve.max(lately) / 2) <= state.proposed {
             return Some(run);
         }
@@ -414,4 +417,14 @@ impl State {
             left,
         }))
     }
+}
+
+/// What a sequence may reserve for having given `lately` numbers in a tenth of a second. That is nothing unless
+/// it is busy, and never so much that a crash would use up a short sequence.
+fn reserve_for_rate(progression: Progression, position: Position, lately: u64) -> u64 {
+    if lately <= MAX_RESERVE {
+        return 0;
+    }
+    let (_, left) = progression.look_ahead(position, lately.saturating_mul(SHARE_OF_THE_REST));
+    left / SHARE_OF_THE_REST
 }

@@ -25,3 +25,23 @@ These were found by reading the code that a mark touches. Each has a planted bug
 - **An `UPDATE` that cannot match.** It passes over a row that another has inserted and not committed. A marked row is in doubt, so it would have waited for as long as that transaction ran.
 - **The cutoff on transactions' starts** must stay below a mark, as the one on tickets does.
 - **A retry takes over its earlier runs' locks.** Only the predecessor that it names is known not to commit, so it may take no other marked run's.
+
+## What the simulator found
+
+Every odd seed carries, with budgets down to 5,000 bytes a second and with lazy commands that wait for up to 300 ms. About 1,800 such seeds had run by the time of this entry. Two failed, and neither for a wrong answer.
+
+- **The checker read the stores too soon.** It took a cluster for settled once no replica had a prepared part, but a carried commit has none until it is logged. Every reader had seen the commit. A cluster is now settled only once the oracles hold no rows, which also shows that they drop them.
+- **An idle cluster did not come to rest.** A shard that carried settled its marks for each resolved timestamp, even if it had none. That logged a lease, which garbage collection took for a change, and so it asked for another resolved timestamp. It now settles only when something is in doubt.
+
+## Costs in the simulator
+
+For each transfer, with 256 clients and six shards (`testing/sim/tests/costs.rs`, `testing/sim/tests/hops.rs`). The bytes are those of all replicas, the oracles' included.
+
+| | hops | allocations | frames | bytes of log |
+|---|---|---|---|---|
+| a statement at a time, logged | 25 | 303 | 3.24 | 617 |
+| the same, carried | 21 | 220 | 1.73 | 1,034 |
+| whole, logged | 9 | 146 | 1.21 | 613 |
+| the same, carried | 7 | 113 | 0.64 | 1,030 |
+
+Commits still resume within 300 ms of a data node's crash, and of the primary oracle's.

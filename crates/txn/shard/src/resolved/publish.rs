@@ -73,14 +73,20 @@ impl Replica {
                 .await;
         }
         // A commit at or below `now` was prepared or marked everywhere before that was issued.
+        let is_carrying = leader.carrying.is_on() && !base::planted!("resolve-past-a-mark");
+        // Settling logs a lease, which counts as a change. So an idle shard that settled would never rest.
         let has_parts = self.state.borrow().oldest_prepared().is_some()
-            || leader.carrying.is_on() && !base::planted!("resolve-past-a-mark");
+            || is_carrying && !leader.in_doubt().is_empty();
         if has_parts && !base::planted!("resolve-past-prepared-rows") {
             leader.settle_through(now).await.ok()?;
         } else if !base::planted!("resolve-though-deposed") {
             // A last copy believes its whole log. So not even an entry that never commits may claim a
             // time at which a successor had prepared something.
             leader.leadership.confirm().await.ok()?;
+            if is_carrying {
+                // Carried additions may have committed, though the log has yet to apply their parts.
+                leader.fold_through(now).await;
+            }
         }
         let heard = match has_parts {
             true => Some(leader.ask_a_known_primary(async || Ok(())).await.ok()?.1),

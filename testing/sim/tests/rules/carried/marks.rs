@@ -249,3 +249,41 @@ fn a_new_leader_needs_the_oracle_only_if_the_shard_has_lately_been_asked_for_mar
         assert_eq!(bank.balances().await, [80, 120]);
     });
 }
+
+#[test]
+fn a_shard_that_carries_comes_to_rest_soon_after_its_last_commit() {
+    // The bank's long lease would hide any that is renewed for nothing.
+    let mut layout = sim::Layout {
+        settings: carrying(),
+        ..sim::Layout::default()
+    };
+    layout.settings.history.retention = std::time::Duration::ZERO;
+    let sim = simhost::Sim::new(0);
+    sim.run(async {
+        let cluster = sim::Cluster::start(&sim, &layout).await;
+        let mut client = cluster.connect(0).await.unwrap();
+        client
+            .execute("CREATE TABLE t (id int PRIMARY KEY)")
+            .await
+            .unwrap();
+        for id in 0..30 {
+            client
+                .execute(&format!("INSERT INTO t VALUES ({id})"))
+                .await
+                .unwrap();
+            sim.sleep(10 * MILLISECOND).await;
+        }
+        let oracles = || cluster.oracles.iter().filter_map(|it| it.node()?.carried());
+        assert!(oracles().any(|it| it.commits > 0));
+        let data_logged = || {
+            (cluster.data_nodes.iter())
+                .map(|it| it.drive().logged_bytes())
+                .sum::<usize>()
+        };
+        sim.sleep(6 * SECOND).await;
+        let before = data_logged();
+        sim.sleep(2 * SECOND).await;
+        assert_eq!(data_logged(), before);
+        assert!(oracles().all(|it| it.held_bytes == 0));
+    });
+}

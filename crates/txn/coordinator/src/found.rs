@@ -131,7 +131,7 @@ impl Transaction {
         async move {
             let router = &reader.shared.router;
             let tested = across_splits(async || {
-                let (shares, order) = scatter(router, keys.iter().cloned(), Key::slot);
+                let (shares, order) = scatter(router, keys.clone(), Key::slot);
                 let _trip = reader
                     .meter
                     .leave_for(shares.iter().map(|(route, _)| route.shard));

@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 
 use base::{Key, Timestamp};
 use protocol::{Aim, Change, Lock, Written, too_large};
+use smallvec::SmallVec;
 
 use crate::savepoints::Activity;
 use crate::transaction::RowRead;
@@ -81,7 +82,7 @@ impl Transaction {
             if self.terms.is_in_order {
                 length = self.run_at_one_shard(unmade.range(..length).map(|(_, (key, _))| key));
             }
-            let (places, piece): (Vec<_>, Vec<_>) = unmade.drain(..length).unzip();
+            let (places, piece): (SmallVec<[_; 2]>, Vec<_>) = unmade.drain(..length).unzip();
             let mut fates = self.write_piece(snapshot, piece).await?;
             self.fence_piece(snapshot, &mut fates).await?;
             let (mut stale, mut unheld) = (None, Vec::new());

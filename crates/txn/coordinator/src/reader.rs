@@ -161,7 +161,7 @@ impl Reader {
     }
 
     async fn read_all(&self, keys: &[Key], at: Timestamp) -> Result<Vec<Found>, Refusal> {
-        let (shares, order) = scatter(&self.shared.router, keys.iter().cloned(), Key::slot);
+        let (shares, order) = scatter(&self.shared.router, keys.to_vec(), Key::slot);
         let reads = shares
             .iter()
             .map(|(route, keys)| self.read(*route, keys, at));

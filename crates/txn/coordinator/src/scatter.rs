@@ -9,14 +9,26 @@ use base::{Slot, SlotRange};
 use futures_util::future::try_join_all;
 use protocol::Router;
 use protocol::{Refusal, Route, ToShard, Verb};
+use smallvec::SmallVec;
 
-/// A share for each route, and which share each item went to.
+/// One for each shard that a request goes to. Most go to one, and then this allocates nothing.
+pub type Shares<T> = SmallVec<[T; 1]>;
+
+/// Which share each item went to. It is empty if all went to the same.
+pub struct Order(Vec<usize>);
+
+/// A share for each route, and how to undo that.
 pub fn scatter<T>(
     router: &Router,
-    items: impl IntoIterator<Item = T>,
+    items: Vec<T>,
     slot: impl Fn(&T) -> Slot,
-) -> (Vec<(Route, Vec<T>)>, Vec<usize>) {
-    let (mut shares, mut places) = (Vec::new(), BTreeMap::new());
+) -> (Shares<(Route, Vec<T>)>, Order) {
+    if let Some(route) = items.first().map(|it| router.route(slot(it)))
+        && items.iter().all(|it| route.slots.contains(slot(it)))
+    {
+        return (Shares::from_buf([(route, items)]), Order(Vec::new()));
+    }
+    let (mut shares, mut places) = (Shares::new(), BTreeMap::new());
     let order = items.into_iter().map(|item| {
         let route = router.route(slot(&item));
         let place = *places.entry(route.shard).or_insert_with(|| {
@@ -26,13 +38,17 @@ pub fn scatter<T>(
         shares[place].1.push(item);
         place
     });
-    let order = order.collect();
+    let order = Order(order.collect());
     (shares, order)
 }
 
 /// Undoes [`scatter`], for the shares or for the shards' answers to them.
-pub fn in_order<T>(shares: impl IntoIterator<Item = Vec<T>>, order: &[usize]) -> Vec<T> {
-    let mut shares: Vec<_> = shares.into_iter().map(Vec::into_iter).collect();
+pub fn in_order<T>(shares: impl IntoIterator<Item = Vec<T>>, Order(order): &Order) -> Vec<T> {
+    let mut shares = shares.into_iter();
+    if order.is_empty() {
+        return shares.next().unwrap_or_default();
+    }
+    let mut shares: Vec<_> = shares.map(Vec::into_iter).collect();
     let next = |share: &usize| shares[*share].next().expect("a shard answers every item");
     order.iter().map(next).collect()
 }

@@ -3,41 +3,43 @@
 //! Ranges, not shards: when a shard splits, both halves carry on with its transactions, so what was
 //! true of the whole range is true of each part.
 
-use std::collections::BTreeMap;
-
 use base::{Slot, SlotRange, TxnId};
 use futures_util::future::try_join_all;
 use protocol::{Attest, Progress};
+use smallvec::SmallVec;
 
 use crate::coordinator::Shared;
 use crate::scatter::tell_all;
 use crate::{Interruption, Transaction, TxnError};
 
-/// By first slot, with the last.
+/// The ranges are in order, and apart. Every statement copies them, so a few are kept in place.
 #[derive(Clone, Default)]
-pub struct ShardProgress(BTreeMap<Slot, (Slot, Progress)>);
+pub struct ShardProgress(SmallVec<[(SlotRange, Progress); 3]>);
 
 impl ShardProgress {
     /// Routes only narrow, so a route's `slots` are wholly within one range or outside all.
     pub fn get(&self, slots: SlotRange) -> Option<Progress> {
-        self.around(slots.first).map(|(_, progress)| progress)
+        Some(self.0[self.place_of(slots.first).ok()?].1)
     }
 
     pub fn set(&mut self, slots: SlotRange, progress: Progress) {
-        if let Some((whole, earlier)) = self.around(slots.first) {
-            if whole.first < slots.first {
-                (self.0).insert(whole.first, (Slot(slots.first.0 - 1), earlier));
-            }
-            if slots.last < whole.last {
-                (self.0).insert(Slot(slots.last.0 + 1), (whole.last, earlier));
-            }
+        let place = match self.place_of(slots.first) {
+            Ok(place) => place,
+            Err(place) => return self.0.insert(place, (slots, progress)),
+        };
+        let (whole, earlier) = std::mem::replace(&mut self.0[place], (slots, progress));
+        if slots.last < whole.last {
+            let first = Slot(slots.last.0 + 1);
+            (self.0).insert(place + 1, (SlotRange { first, ..whole }, earlier));
         }
-        self.0.insert(slots.first, (slots.last, progress));
+        if whole.first < slots.first {
+            let last = Slot(slots.first.0 - 1);
+            (self.0).insert(place, (SlotRange { last, ..whole }, earlier));
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (SlotRange, Progress)> {
-        let ranges = self.0.iter();
-        ranges.map(|(&first, &(last, progress))| (SlotRange { first, last }, progress))
+        self.0.iter().copied()
     }
 
     /// Fails unless `txn` has held the locks that it had got by now without a break, until after this call.
@@ -47,9 +49,11 @@ impl ShardProgress {
         Ok(())
     }
 
-    fn around(&self, slot: Slot) -> Option<(SlotRange, Progress)> {
-        let (&first, &(last, progress)) = self.0.range(..=slot).next_back()?;
-        (slot <= last).then_some((SlotRange { first, last }, progress))
+    /// The place of the range that has `slot`, or else where one would go.
+    fn place_of(&self, slot: Slot) -> Result<usize, usize> {
+        let after = self.0.partition_point(|(slots, _)| slots.first <= slot);
+        let before = after.checked_sub(1);
+        before.filter(|&it| slot <= self.0[it].0.last).ok_or(after)
     }
 }
 

@@ -27,7 +27,7 @@ use crate::pieces::Fate;
 use crate::predecessor::Inheritance;
 use crate::retry_point::RetryPoint;
 use crate::savepoints::{Activity, Savepoints};
-use crate::scatter::{in_order, scatter};
+use crate::scatter::{Shares, in_order, scatter};
 use crate::session_locks::Company;
 use crate::shard_progress::ShardProgress;
 use crate::snapshot::Snapshot;
@@ -466,7 +466,7 @@ impl Transaction {
     async fn write_shares(
         &mut self,
         snapshot: Timestamp,
-        shares: Vec<(Route, Vec<(Key, Change)>)>,
+        shares: Shares<(Route, Vec<(Key, Change)>)>,
         lock_timeout: Option<Duration>,
     ) -> Result<impl Iterator<Item = Vec<Fate>> + use<>, Refusal> {
         let mut writes: Vec<_> = (shares.into_iter())

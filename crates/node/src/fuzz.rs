@@ -84,6 +84,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Watch => Bodies::request::<ToShard<verb::Watch>>(),
         Method::RenewWatch => Bodies::request::<ToShard<verb::RenewWatch>>(),
         Method::ReadChanges => Bodies::request::<ToShard<verb::changes::ReadChanges>>(),
+        Method::ScanNewest => Bodies::request::<ToShard<verb::ScanNewest>>(),
         Method::ReadNewest => Bodies::request::<ToShard<verb::ReadNewest>>(),
         Method::Meet => Bodies::request::<ToShard<verb::Meet>>(),
         Method::Retrace => Bodies::request::<ToShard<verb::Retrace>>(),

@@ -96,6 +96,7 @@ pub enum Method {
     ReadChanges = 70,
     Survey = 85,
     ReadNewest = 100,
+    ScanNewest = 101,
     Meet = 148,
     Retrace = 149,
     AskToResolve = 161,
@@ -177,6 +178,7 @@ impl Method {
             | Self::Inspect
             | Self::Survey
             | Self::ReadNewest
+            | Self::ScanNewest
             | Self::Discards => Addressee::Shard,
             _ => Addressee::Node,
         }

@@ -94,6 +94,14 @@ pub struct Sights {
 /// A read's answer, or an error that tells of the rows as an answer does.
 pub(crate) type Outcome<T> = Result<T, TxnError>;
 
+/// Fails with an error that tells nothing of the rows.
+pub(crate) fn outcome_of<T>(answer: Result<T, TxnError>) -> Result<Outcome<T>, TxnError> {
+    match answer {
+        outcome @ (Ok(_) | Err(TxnError::Sql(_))) => Ok(outcome),
+        Err(error) => Err(error),
+    }
+}
+
 /// One request's worth of reading, which can be made at any timestamp.
 pub(crate) trait FencedRead<T> {
     async fn at(&mut self, timestamp: Timestamp) -> Result<T, TxnError>;
@@ -106,10 +114,15 @@ pub(crate) trait FencedRead<T> {
 
     /// The outer error tells nothing of the rows.
     async fn outcome_at(&mut self, timestamp: Timestamp) -> Result<Outcome<T>, TxnError> {
-        match self.at(timestamp).await {
-            outcome @ (Ok(_) | Err(TxnError::Sql(_))) => Ok(outcome),
-            Err(error) => Err(error),
-        }
+        outcome_of(self.at(timestamp).await)
+    }
+
+    /// The same, with the lease of the shard's leader if that says that the outcome is also the newest.
+    async fn newest_at(
+        &mut self,
+        timestamp: Timestamp,
+    ) -> Result<(Outcome<T>, Option<Timestamp>), TxnError> {
+        Ok((self.outcome_at(timestamp).await?, None))
     }
 
     /// What must be unchanged since `snapshot` for `outcome` to hold.

@@ -108,17 +108,9 @@ impl Reader {
         }
         let reads = try_join_all(keys.iter().map(|key| self.read_newest(key)));
         let (rows, stamp) = join(reads, snapshot.stamp_or_go_stale(&self.shared, fence)).await;
-        let is_proven = |newest: &Newest| {
-            stamp.is_some_and(|stamp| {
-                (stamp.timestamp <= newest.lease
-                    || base::planted!("trust-a-deposed-leader-as-fresh"))
-                    && stamp.catalog == snapshot.catalog
-            })
-        };
+        let is_proven = |it: &Newest| snapshot.proves_newest(fence, stamp, it.lease);
         let rows = rows?.into_iter();
-        let rows: Option<_> = rows.map(|it| Some(it.filter(is_proven)?.row)).collect();
-        // Nothing says that they were the same at the fence, so a move there must find them noted.
-        Ok(rows.filter(|_| !fence.has_begun_a_move()))
+        Ok(rows.map(|it| Some(it.filter(is_proven)?.row)).collect())
     }
 
     async fn read_newest(&self, key: &Key) -> Result<Option<Newest>, TxnError> {
@@ -171,6 +163,16 @@ impl Snapshot {
         stamp.map_err(|error| self.mark_stale(error)).ok()
     }
 
+    /// Whether an answer is fresh that a leader with this `lease` has called its newest. Nothing says that
+    /// it was the same at the fence, so it must be noted at once, for any move there to check.
+    fn proves_newest(&self, fence: &Fence, stamp: Option<Stamp>, lease: Timestamp) -> bool {
+        let is_proof = |stamp: Stamp| {
+            (stamp.timestamp <= lease || base::planted!("trust-a-deposed-leader-as-fresh"))
+                && stamp.catalog == self.catalog
+        };
+        stamp.is_some_and(is_proof) && !fence.has_begun_a_move()
+    }
+
     /// Makes a read behind an arrival fence.
     pub(crate) async fn read_after_arrival<T>(
         &self,
@@ -193,8 +195,12 @@ impl Snapshot {
         }
         let from = self.current();
         let stamping = self.stamp_or_go_stale(shared, fence);
-        let (outcome, stamp) = join(read.outcome_at(from), stamping).await;
-        let mut outcome = outcome?;
+        let (answer, stamp) = join(read.newest_at(from), stamping).await;
+        let (mut outcome, lease) = answer?;
+        if lease.is_some_and(|it| self.proves_newest(fence, stamp, it)) && self.current() == from {
+            base::rare!("txn: a page is fresh by its shard's word");
+            return Ok(outcome);
+        }
         if let Some(stamp) = stamp {
             match (self.freshen(
                 shared,

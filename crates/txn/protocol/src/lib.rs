@@ -346,6 +346,21 @@ impl Verb for Scan {
     }
 }
 
+/// A [`Scan`] that also says whether its page is up to date, as [`ReadNewest`] does for a row. It needs
+/// cluster version 8, and is only for a scan that is not [large](Verb::wants_receipt).
+#[derive(Serialize, Deserialize)]
+pub struct ScanNewest(pub Scan);
+
+impl Verb for ScanNewest {
+    /// The page, with the leader's [lease](Wrote::lease) if no key that the page has passed has a later
+    /// version than the caller's snapshot, or a prepared one.
+    type Answer = (Page, Option<Timestamp>);
+    const METHOD: Method = Method::ScanNewest;
+    const EVALUATES: bool = Scan::EVALUATES;
+    const IS_CANCELLABLE: bool = Scan::IS_CANCELLABLE;
+    const TIMEOUT: Duration = Scan::TIMEOUT;
+}
+
 /// What a serializable transaction has read, and as of when.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Reads {

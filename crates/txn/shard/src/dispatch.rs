@@ -32,6 +32,7 @@ impl Shards {
         self.serve(server, verbs::read);
         self.serve(server, verbs::read_newest);
         self.serve(server, verbs::scan);
+        self.serve(server, verbs::scan_newest);
         self.serve(server, verbs::export);
         self.serve(server, migration::recall);
         self.serve(server, verbs::write);

@@ -187,8 +187,8 @@ fn check(workload: &Workload, most: Costs) {
 #[test]
 fn checking_later_reads_costs_a_mix_of_point_and_range_reads_little() {
     let most = Costs {
-        hops: 10,
-        messages: 40,
+        hops: 2,
+        messages: 31,
         failures: 5,
     };
     check(&OLTP_READ_WRITE, most);

@@ -7,14 +7,16 @@ use rpc::Method;
 use crate::stage::{Bob, LEASE, count_sent, state, tell, tell_catching};
 
 const READ_BOB: &str = "SELECT balance FROM accounts WHERE id = bob";
+const SCAN_BOB: &str = "SELECT balance FROM accounts WHERE id + 0 = bob";
+/// After a scan, a move of the snapshot is no longer cheap, so the next is made at the snapshot.
+const SCAN_NOTHING: &str = "SELECT count(*) FROM accounts WHERE id < -5";
 const OPEN_ACCOUNT: &str = "INSERT INTO accounts VALUES (-1, 5)";
 
-#[test]
-fn a_deposed_leaders_row_is_not_taken_for_fresh() {
+fn a_deposed_leaders_answer_is_not_taken_for_fresh(read: &str) {
     tell_catching(&["trust-a-deposed-leader-as-fresh"], async |bank| {
         let mut teller = bank.teller().await;
-        teller.run(READ_BOB).await.unwrap();
-        teller.run("BEGIN; SELECT 1").await.unwrap();
+        teller.run(read).await.unwrap();
+        teller.run(&format!("BEGIN; {SCAN_NOTHING}")).await.unwrap();
         let old = bank.depose(bank.group(Bob)).await;
         let transfer = bank.prepared_transfer().await;
         (transfer.finish(Outcome::Committed(transfer.commit().await))).await;
@@ -22,11 +24,59 @@ fn a_deposed_leaders_row_is_not_taken_for_fresh() {
             bank.sim.sleep(LEASE).await;
             old.crash();
         };
-        match zip(teller.run(READ_BOB), crash).await.0 {
+        match zip(teller.run(read), crash).await.0 {
             Ok(reply) if reply.integers() == [[110]] => {}
             Ok(_) => assert_eq!(state(teller.run(OPEN_ACCOUNT).await), "40001"),
             failed => assert_eq!(state(failed), "40001"),
         }
+    });
+}
+
+#[test]
+fn a_deposed_leaders_row_is_not_taken_for_fresh() {
+    a_deposed_leaders_answer_is_not_taken_for_fresh(READ_BOB);
+}
+
+#[test]
+fn a_deposed_leaders_page_is_not_taken_for_fresh() {
+    a_deposed_leaders_answer_is_not_taken_for_fresh(
+        "SELECT balance FROM accounts WHERE id BETWEEN bob AND bob + 0",
+    );
+}
+
+#[test]
+fn a_later_scan_of_unchanged_rows_needs_no_second_visit_to_its_shards() {
+    tell(async |bank| {
+        let (cluster, mut reader) = (&bank.cluster, bank.reader().await);
+        reader.run(SCAN_NOTHING).await.unwrap();
+        let checks = count_sent(cluster, &cluster.coordinators[1], Method::Verify);
+        assert_eq!(reader.run(SCAN_BOB).await.unwrap().integers(), [[100]]);
+        assert_eq!(checks.get(), 0);
+        reader.run(OPEN_ACCOUNT).await.unwrap();
+    });
+}
+
+#[test]
+fn a_later_scan_reads_a_commit_that_its_shard_has_yet_to_finish() {
+    tell_catching(&["take-a-page-in-doubt-for-the-newest"], async |bank| {
+        let mut reader = bank.reader().await;
+        reader.run(SCAN_NOTHING).await.unwrap();
+        bank.prepared_transfer().await.commit().await;
+        assert_eq!(reader.run(SCAN_BOB).await.unwrap().integers(), [[110]]);
+    });
+}
+
+#[test]
+fn a_later_scan_reads_a_commit_that_its_shard_has_stored() {
+    tell_catching(&["take-an-old-page-for-the-newest"], async |bank| {
+        let mut reader = bank.reader().await;
+        reader.run(SCAN_NOTHING).await.unwrap();
+        let transfer = bank.prepared_transfer().await;
+        (transfer.finish(Outcome::Committed(transfer.commit().await))).await;
+        bank.settled().await;
+        // This renews the shards' leases, so that only the rows can tell.
+        assert_eq!(bank.balances().await, [90, 110]);
+        assert_eq!(reader.run(SCAN_BOB).await.unwrap().integers(), [[110]]);
     });
 }
 

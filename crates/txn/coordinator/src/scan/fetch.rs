@@ -17,7 +17,7 @@ use super::compact::Compacted;
 use super::sender::Sender;
 use super::size_bytes;
 use crate::coordinator::Shared;
-use crate::fence::FencedRead;
+use crate::fence::{FencedRead, Outcome, outcome_of};
 use crate::in_doubt::{Verdicts, rereading};
 use crate::read_set::ReadSet;
 use crate::snapshot::Snapshot;
@@ -270,6 +270,18 @@ impl FencedRead<DatedPage> for PageRead<'_> {
         match self.sender.call(self.shared, self.request).await {
             Err(Refusal::SplitOff(_)) => Ok(None),
             answer => Ok(Some((answer?, timestamp))),
+        }
+    }
+
+    async fn newest_at(
+        &mut self,
+        timestamp: Timestamp,
+    ) -> Result<(Outcome<DatedPage>, Option<Timestamp>), TxnError> {
+        self.request.verb.caller.snapshot = timestamp;
+        match self.sender.call_for_newest(self.shared, self.request).await {
+            Ok((page, lease)) => Ok((Ok(Some((page, timestamp))), lease)),
+            Err(Refusal::SplitOff(_)) => Ok((Ok(None), None)),
+            Err(refusal) => Ok((outcome_of(Err(refusal.into()))?, None)),
         }
     }
 

@@ -7,10 +7,10 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use base::Host;
 use base::effort::{self, BUDGET, Fault, SLICE};
 use base::waiting::Observer;
-use protocol::{PackedSelection, Page, Refusal, Verb};
+use base::{ClusterVersion, Host, Timestamp};
+use protocol::{PackedSelection, Page, Refusal, ScanNewest, ToShard, Verb};
 use tokio::sync::OnceCell;
 use types::{Selection, Selector, SqlError, Value};
 
@@ -40,9 +40,7 @@ impl Sender {
 
     /// Puts the selection into `request`, and asks for its page.
     pub async fn call(&self, shared: &Shared, request: &mut Request) -> Result<Page, Refusal> {
-        let packed = self.packed.get_or_init(|| self.pack(&shared.host)).await;
-        request.verb.selection = packed.clone()?;
-        let is_large = request.verb.wants_receipt(shared.host.limits());
+        let is_large = self.fill_in(shared, request).await?;
         if !is_large || base::planted!("send-large-scans-at-once") {
             return shared.router.call(request).await;
         }
@@ -50,6 +48,27 @@ impl Sender {
         let (room, receipt) = (Cell::new(Some(room.await)), Observer::default());
         let mut call = Box::pin(shared.router.call(request));
         receipt.watch(call.as_mut(), || room.set(None)).await
+    }
+
+    /// The same, with the leader's lease if it can be asked whether the page is its newest, and says so.
+    pub async fn call_for_newest(
+        &self,
+        shared: &Shared,
+        request: &mut Request,
+    ) -> Result<(Page, Option<Timestamp>), Refusal> {
+        let is_large = self.fill_in(shared, request).await?;
+        if is_large || shared.router.cluster_version() < ClusterVersion::V8 {
+            return Ok((Box::pin(self.call(shared, request)).await?, None));
+        }
+        let (route, verb) = (request.route, ScanNewest(request.verb.clone()));
+        shared.router.call(&ToShard { route, verb }).await
+    }
+
+    /// Puts the selection into `request`, and returns whether that makes it large.
+    async fn fill_in(&self, shared: &Shared, request: &mut Request) -> Result<bool, SqlError> {
+        let packed = self.packed.get_or_init(|| self.pack(&shared.host)).await;
+        request.verb.selection = packed.clone()?;
+        Ok(request.verb.wants_receipt(shared.host.limits()))
     }
 
     async fn pack(&self, host: &Host) -> Result<PackedSelection, SqlError> {

@@ -52,7 +52,26 @@ pub enum Uncommitted {
     },
 }
 
+/// Reading at this timestamp shows every commit, and every change that is prepared.
+pub const NEWEST: Timestamp = Timestamp(OWN_ADDITION.0 - 1);
+
 impl Uncommitted {
+    /// Whether it has a change of another's that has committed after `snapshot`, or may yet.
+    pub fn may_follow(&self, snapshot: Timestamp) -> bool {
+        match self {
+            Self::Own(..) => false,
+            Self::Others {
+                unstored,
+                committed,
+                prepared,
+            } => {
+                !prepared.is_empty()
+                    || unstored.as_ref().is_some_and(|it| it.committed > snapshot)
+                    || committed.iter().any(|(at, _)| *at > snapshot)
+            }
+        }
+    }
+
     /// As it would be if the reader's transaction had made `version` of the row.
     pub fn with_own(self, version: OwnVersion) -> Self {
         let (unstored, mut committed, prepared) = match self {

@@ -37,7 +37,7 @@ pub use keep_alive::keep_alive;
 pub use prepare::{Preparing, await_logged, log_changes, prepare};
 pub use read::{read, read_newest};
 pub use rewind::rewind;
-pub use scan::{MAX_WIDE_PAGES, scan};
+pub use scan::{MAX_WIDE_PAGES, scan, scan_newest};
 pub use skip::test_locks;
 pub use verify::verify;
 pub use watch::{renew_watch, watch};

@@ -2,12 +2,13 @@
 
 use std::rc::Rc;
 
+use base::Key;
 use base::effort::memory::afford;
-use base::{Key, Timestamp};
 use protocol::{Caller, Found, Newest, Read, ReadNewest, Refusal};
 use types::SqlError;
 
 use crate::leader::Leader;
+use crate::mvcc::uncommitted::NEWEST;
 use crate::mvcc::versions::Version;
 use crate::mvcc::visibility::Visibility;
 
@@ -49,7 +50,7 @@ pub async fn read_newest(
     };
     let now = match base::planted!("take-a-recent-row-for-the-newest") {
         true => caller.snapshot,
-        false => Timestamp(u64::MAX - 1),
+        false => NEWEST,
     };
     // A row that is newer than the caller's snapshot may be of a later schema than its plan.
     let (Found::Certain(row), Found::Certain(earlier)) = (find_at(now)?, find_at(caller.snapshot)?)

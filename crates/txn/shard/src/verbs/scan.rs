@@ -14,7 +14,7 @@ use base::effort::{self, BUDGET, Effort, Fault, SLICE};
 use base::host::Pool;
 use base::{Direction, GroupId, Host, Key, KeySpan, SlotRange, Timestamp, codec};
 use bytes::Bytes;
-use protocol::{Found, InDoubtRow, Page, PageEnd, Refusal, Scan, too_large};
+use protocol::{Caller, Found, InDoubtRow, Page, PageEnd, Refusal, Scan, ScanNewest, too_large};
 use storage::{DiskError, Space, Stretch, View};
 use tokio::sync::Semaphore;
 use types::{Selector, SqlError};
@@ -22,7 +22,7 @@ use types::{Selector, SqlError};
 use crate::Settings;
 use crate::leader::Leader;
 use crate::locks::own_history::ReadView;
-use crate::mvcc::uncommitted::Uncommitted;
+use crate::mvcc::uncommitted::{NEWEST, Uncommitted};
 use crate::mvcc::versions::{self, Versions};
 use crate::mvcc::visibility::Visibility;
 use crate::shards::DataNode;
@@ -49,9 +49,36 @@ const WIDE_BYTES: usize = 2 << 20;
 /// and as many that are costly.
 pub const MAX_WIDE_PAGES: usize = 4;
 
-pub async fn scan(leader: Rc<Leader>, mut request: Scan) -> Result<Page, Refusal> {
+pub async fn scan(leader: Rc<Leader>, request: Scan) -> Result<Page, Refusal> {
     leader.admit(request.caller).await?;
-    let (uncommitted, cut) = uncommitted_rows(&leader, &request);
+    Ok(read_page(&leader, request).await?.page)
+}
+
+pub async fn scan_newest(
+    leader: Rc<Leader>,
+    ScanNewest(request): ScanNewest,
+) -> Result<(Page, Option<Timestamp>), Refusal> {
+    leader.admit(request.caller).await?;
+    let (caller, direction, lease) = (request.caller, request.direction, leader.lease.until());
+    let snapshot = NEWEST;
+    let (locked, _) = uncommitted_rows(&leader, &request, Caller { snapshot, ..caller });
+    let first_newer = locked.iter().find(|it| it.1.may_follow(caller.snapshot));
+    let walked = read_page(&leader, request).await?;
+    let is_passed = |key: &Key| match &walked.page.end {
+        PageEnd::Finished => true,
+        PageEnd::SatisfiedBefore(end) | PageEnd::FullBefore(end) => {
+            direction.orient(key.as_bytes().cmp(end)).is_lt()
+        }
+    };
+    let is_newest = (!walked.has_met_newer || base::planted!("take-an-old-page-for-the-newest"))
+        && (!first_newer.is_some_and(|(key, _)| is_passed(key))
+            || base::planted!("take-a-page-in-doubt-for-the-newest"));
+    Ok((walked.page, is_newest.then_some(lease)))
+}
+
+/// For a caller that has just been admitted.
+async fn read_page(leader: &Rc<Leader>, mut request: Scan) -> Result<Walked, Refusal> {
+    let (uncommitted, cut) = uncommitted_rows(leader, &request, request.caller);
     if let Some(cut) = &cut {
         base::rare!("shard: locks cut a page short");
         (request.span, _) = request.span.cut_before(cut, request.direction);
@@ -125,7 +152,13 @@ struct Capture {
     max_reply_bytes: usize,
 }
 
-type Reading = Result<Result<Page, SqlError>, DiskError>;
+struct Walked {
+    page: Page,
+    /// Whether it has passed a stored version that its snapshot does not show.
+    has_met_newer: bool,
+}
+
+type Reading = Result<Result<Walked, SqlError>, DiskError>;
 
 /// A page that proves wide is read again once it has a place. Its reply takes long to copy, so that
 /// is made in a turn of its own.
@@ -202,6 +235,7 @@ impl Capture {
             selector: Selector::new(&selection, &parameters),
             in_doubt: Vec::new(),
             in_doubt_bytes: 0,
+            has_met_newer: false,
             rows: 0,
             passed_bytes: 0,
             effort: Effort::from_now(),
@@ -214,8 +248,12 @@ impl Capture {
     }
 }
 
-/// The uncommitted rows that the page must heed, and where it must end if there are many locks.
-fn uncommitted_rows(leader: &Leader, scan: &Scan) -> (Vec<(Key, Uncommitted)>, Option<Vec<u8>>) {
+/// The uncommitted rows of the page that `reader` must heed, and where it must end if there are many locks.
+fn uncommitted_rows(
+    leader: &Leader,
+    scan: &Scan,
+    reader: Caller,
+) -> (Vec<(Key, Uncommitted)>, Option<Vec<u8>>) {
     if scan.span.is_empty() {
         return (Vec::new(), None);
     }
@@ -234,7 +272,7 @@ fn uncommitted_rows(leader: &Leader, scan: &Scan) -> (Vec<(Key, Uncommitted)>, O
     };
     let rows = passed
         .filter(|(key, _)| is_asked_for(key))
-        .filter_map(|(key, lock)| Some((key.clone(), lock.as_seen_by(scan.caller)?)));
+        .filter_map(|(key, lock)| Some((key.clone(), lock.as_seen_by(reader)?)));
     let rows = rows.collect();
     (rows, within.next().map(|(key, _)| key.as_bytes().to_vec()))
 }
@@ -250,6 +288,7 @@ struct Walk<'a> {
     selector: Selector<'a>,
     in_doubt: Vec<InDoubtRow>,
     in_doubt_bytes: usize,
+    has_met_newer: bool,
     rows: usize,
     /// The size of all the versions that it has read, whatever it has selected of them.
     passed_bytes: usize,
@@ -289,10 +328,15 @@ impl Walk<'_> {
             let what = "what is selected from one row";
             return Some(Ok(Err(too_large(what, self.max_reply_bytes))));
         }
-        Some(Ok(Ok(Page {
+        let page = Page {
             selected,
             in_doubt: self.in_doubt,
             end,
+        };
+        let has_met_newer = self.has_met_newer;
+        Some(Ok(Ok(Walked {
+            page,
+            has_met_newer,
         })))
     }
 
@@ -384,6 +428,7 @@ impl Walk<'_> {
         let earlier;
         let mut spilled = None;
         if !self.visibility.shows(committed) {
+            self.has_met_newer = true;
             self.count_lookup()?;
             spilled = self.visibility.uncommitted(committed, row);
             let row = self.versions.earlier_row(key, committed, self.visibility);

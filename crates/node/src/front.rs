@@ -113,6 +113,7 @@ impl Front {
         }
         let (thread, headcount) = threads
             .iter()
+            .take(match crate::x::knob('T') { 0 => 99, it => it as usize })
             .min_by_key(|it| clients(it))
             .expect("one has started");
         let headcount = headcount.clone();

@@ -54,3 +54,6 @@ pub use placement::{
     Role, ShardStatus, Standing, Unavailable,
 };
 pub use shard::{Discard, Fate};
+
+#[path = "../../../knob.rs"]
+mod x;

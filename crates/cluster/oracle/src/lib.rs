@@ -135,3 +135,6 @@ impl Default for Settings {
         }
     }
 }
+
+#[path = "../../../../knob.rs"]
+mod x;

@@ -41,3 +41,6 @@ pub fn open(folder: &Folder, memory_bytes: usize) -> Result<Disk, DiskError> {
         format: folder.mark.clone(),
     })
 }
+
+#[path = "../../../../knob.rs"]
+mod x;

@@ -75,7 +75,15 @@ impl<Request> Drop for Worker<Request> {
 fn serve<W: Work>(mut work: W, queue: &mpsc::Receiver<(W::Request, oneshot::Sender<Outcome>)>) {
     let mut outcome = Ok(());
     let mut answers = Vec::new();
-    while let Ok(first) = queue.recv() {
+    let next = || {
+        let began = std::time::Instant::now();
+        while (began.elapsed().as_micros() as u64) < crate::x::knob('W') {
+            if let Ok(it) = queue.try_recv() { return Ok(it); }
+            thread::yield_now();
+        }
+        queue.recv()
+    };
+    while let Ok(first) = next() {
         let mut requests = iter::once(first).chain(queue.try_iter()).map(|queued| {
             let (request, answer) = queued;
             answers.push(answer);

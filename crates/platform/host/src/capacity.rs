@@ -21,17 +21,35 @@ pub fn memory_bytes() -> usize {
 
 /// Where the limits would be of these control groups, and of all above them.
 fn limit_files(groups: &str) -> Vec<PathBuf> {
-    let mut files = Vec::new();
+    let file = |(version, folder): (Version, PathBuf)| match version {
+        Version::One => folder.join("memory.limit_in_bytes"),
+        Version::Two => folder.join("memory.max"),
+    };
+    Vec::from_iter(group_folders(groups, "memory").into_iter().map(file))
+}
+
+/// Linux has two kinds of control group, whose files differ.
+#[derive(Clone, Copy)]
+pub(crate) enum Version {
+    One,
+    Two,
+}
+
+/// The folders in which `controller` may limit these control groups, and all above them.
+pub(crate) fn group_folders(groups: &str, controller: &str) -> Vec<(Version, PathBuf)> {
+    let (mounts, mut folders) = (Path::new("/sys/fs/cgroup"), Vec::new());
     for line in groups.lines() {
-        let (root, group, name) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
-            ["0", "", group] => ("/sys/fs/cgroup", group, "memory.max"),
-            [_, "memory", group] => ("/sys/fs/cgroup/memory", group, "memory.limit_in_bytes"),
+        let (version, root, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
+            ["0", "", group] => (Version::Two, mounts.to_owned(), group),
+            [_, names, group] if names.split(',').any(|it| it == controller) => {
+                (Version::One, mounts.join(controller), group)
+            }
             _ => continue,
         };
         let above = Path::new(group.trim_start_matches('/')).ancestors();
-        files.extend(above.map(|group| Path::new(root).join(group).join(name)));
+        folders.extend(above.map(|group| (version, root.join(group))));
     }
-    files
+    folders
 }
 
 #[cfg(test)]

@@ -14,12 +14,14 @@ mod door;
 pub mod enrolment;
 mod frames;
 mod handshakes;
+mod idle_cores;
 mod liveness;
 mod lobby;
 mod machine;
 mod movable;
 mod polling;
 pub mod process;
+mod quota;
 pub mod scratch;
 mod secure;
 mod sockets;
@@ -33,3 +35,6 @@ pub use liveness::Watchdog;
 pub use lobby::{Headway, Ticket};
 pub use machine::run;
 pub use sockets::{Acceptor, until_hung_up};
+
+#[path = "../../../../knob.rs"]
+mod x;

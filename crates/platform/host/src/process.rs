@@ -131,6 +131,7 @@ fn exit(status: i32) -> ! {
 }
 
 pub(crate) fn lower_thread_priority(niceness: i32) {
+    rustix::thread::sched_setaffinity(None, &crate::polling::ALLOWED).unwrap();
     // On Linux this affects the calling thread alone.
     if let Err(error) = process::nice(niceness) {
         tracing::debug!("cannot lower a thread's priority: {error}");

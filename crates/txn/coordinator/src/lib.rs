@@ -101,3 +101,6 @@ pub use traffic::Traffic;
 pub use transaction::Transaction;
 pub use txn::{Txn, TxnKind};
 pub use views::ReadView;
+
+#[path = "../../../../knob.rs"]
+mod x;

@@ -85,7 +85,8 @@ impl<G: Gathered> Batches<G> {
             false => (MIN_SPACING, G::MAX_IN_FLIGHT),
         };
         let due = self.last_sent.get() + spacing.max(least_spacing);
-        if self.in_flight.get() > 0 && host.now() < due {
+        if crate::x::knob('S') >= 2 { host.end_of_turn(base::Phase::Act).await; }
+        if crate::x::knob('S') % 3 == 0 && self.in_flight.get() > 0 && host.now() < due {
             let all_landed = self.landed.wait_until(|| self.in_flight.get() == 0);
             or(all_landed, host.sleep_until(due)).await;
         }

@@ -53,7 +53,7 @@ impl Load {
             state.end_window(window);
             (state.window_start, state.busy) = (turn.end, Duration::ZERO);
         }
-        state.place
+        match crate::x::knob('M') { 1 => Place::Parent, 2 => Place::Own, _ => state.place }
     }
 }
 

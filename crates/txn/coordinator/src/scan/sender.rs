@@ -57,7 +57,7 @@ impl Sender {
         request: &mut Request,
     ) -> Result<(Page, Option<Timestamp>), Refusal> {
         let is_large = self.fill_in(shared, request).await?;
-        if is_large || shared.router.cluster_version() < ClusterVersion::V8 {
+        if is_large || crate::x::knob('N') == 1 || shared.router.cluster_version() < ClusterVersion::V8 {
             return Ok((Box::pin(self.call(shared, request)).await?, None));
         }
         let (route, verb) = (request.route, ScanNewest(request.verb.clone()));

@@ -18,6 +18,8 @@ So polling is worth 40 µs a hop, and the sender gets 15 of them.
 
 ## The race
 
+Its knobs are in `9f460643`, which is an ancestor whose changes were left out.
+
 One build with thin LTO and switches that could be changed while it ran, on 32 cores of their own. It had three data nodes, one coordinator with 12 client threads, TLS, a million accounts and 12 threads of pgbench.
 Commits still took two phases. Each figure is one run of 2 s with no audit, in thousands a second, and two figures are from two clusters. **Like settings differed by up to a tenth**, so smaller differences mean nothing.
 

@@ -68,9 +68,16 @@ pub(super) struct Scope<'a> {
     ignores_structure: bool,
     /// Whether all that matters is that there is an item.
     is_probe: bool,
+    /// Whether an error in the data goes unreported, as in a silent query or a predicate.
+    is_quiet: bool,
 }
 
 impl Scope<'_> {
+    pub(super) fn quiet(self) -> Self {
+        let is_quiet = true;
+        Self { is_quiet, ..self }
+    }
+
     /// The document has not the shape that a step asks for.
     fn mismatch(self, error: impl FnOnce() -> Stop) -> Outcome {
         self.ignores_structure.then_some(()).ok_or_else(error)
@@ -127,6 +134,7 @@ impl Query<'_> {
             last: 0,
             ignores_structure: self.is_lax(),
             is_probe: false,
+            is_quiet: self.is_silent,
         })
     }
 
@@ -320,7 +328,7 @@ impl Query<'_> {
             Step::Subscripts(ranges) => ranges
                 .iter()
                 .try_for_each(|it| self.range(item, it, scope, next)),
-            Step::Descendants(first, last) => descend(item, 0, (*first, *last), next),
+            Step::Descendants(first, last) => descendants(item, (*first, *last), scope, next),
             Step::Filter(condition) => {
                 let current = Some(item);
                 match self.truth(&condition.head, Scope { current, ..scope })? {
@@ -407,6 +415,21 @@ fn elements(item: &Item, mut places: std::ops::Range<usize>, next: Sink<'_>) -> 
 }
 
 /// `.**{last}` gives the scalars at every level but the top.
+/// `.**`. As in PostgreSQL, a container that fails quietly at level 0 still has its children visited.
+fn descendants(item: &Item, levels: (u32, u32), scope: Scope<'_>, next: Sink<'_>) -> Outcome {
+    let is_container = item.is_object() || item.array_length().is_some();
+    let mut is_forgiven = scope.is_quiet && is_container && levels.0 == 0;
+    descend(
+        item,
+        0,
+        levels,
+        &mut |it| match (std::mem::take(&mut is_forgiven), next(it)) {
+            (true, Err(Stop::Failed(_))) => Ok(()),
+            (_, outcome) => outcome,
+        },
+    )
+}
+
 fn descend(item: &Item, level: u32, (first, last): (u32, u32), next: Sink<'_>) -> Outcome {
     base::effort::spend(EFFORT_FOR_A_STEP);
     let is_leaf = level > 0 && !item.is_object() && item.array_length().is_none();

@@ -12,6 +12,7 @@ type Truth = Result<Option<bool>, SqlError>;
 
 impl Query<'_> {
     pub(super) fn truth(&self, predicate: &Head, scope: Scope<'_>) -> Truth {
+        let scope = scope.quiet();
         let truth = |term: &Term| self.truth(&term.head, scope);
         match predicate {
             Head::Not(operand) => Ok(truth(operand)?.map(|it| !it)),

@@ -1,45 +1,119 @@
 # Release 0.5.0: targets, figures and gaps
 
-This is the state on 2027-01-10. The release is not finished: the known wrong answers, the restructuring, regions and the manual have been
-worked on. The speed of the transfer and the audit, the ported features, moving in, and the final proof have not been begun.
+This is the state on 2027-01-10. The release is not finished. The known wrong answers, the restructuring, regions and the manual came first. Then came the first work on speed, on ageing
+and on the ported features. The fleet's p99, moving in, the cliffs of everyday SQL and the final proof have not been begun.
 
-## Wrong answers and losses that remain
+## Wrong answers and losses
 
-[Known issues](../docs/known-issues.md) has each with its workaround. None was seen in a transfer or an audit.
+No loss or torn read was seen in a transfer or an audit, and [Known issues](../docs/known-issues.md) has no row of lost data or wrong answers. These limits and differences remain, and the manual states all but the last:
 
-| what | how it is known | why it stays |
+- `recover` finds a diverged node with no primary to ask only once the upgrade is finalized, and only if the oracles' clocks were not set back with their disks: [only-recover-chooses](only-recover-chooses.md).
+- Finalizing no longer rewrites a generated column. It names the doubtful ones in the log, so a value that 0.4.0 got wrong stays until the operator recomputes it: [one-migration](one-migration.md).
+- An unordered `LIMIT` inside a routine may pick other rows in each use. A domain's literal in a view or a default is checked at each use. Grouping sets call a function as often as PostgreSQL's hashed plan does.
+- `ts_rank` differed from PostgreSQL's in 1 of about 270 queries, which had one word both as a prefix and whole. That was not reduced.
+- A default or a check that was stored before finalizing takes `pg_my_temp_schema()` for 0.
+- By reading only: a body from 0.4.0 that is first served after finalizing may take a user's type for a new built-in one of the same name.
+
+These were found in the new work, and fixed:
+
+| what | found by |
+|---|---|
+| A new built-in function took over a user's function of that name in 0.4.1's views, in silence. | crossing the new features with an upgrade |
+| A default that called `pg_my_temp_schema()` made its table unwritable after the upgrade, or its database unreadable for 0.4.1. | the same |
+| A silent jsonpath query stopped at an error at level 0 of `.**`. | generated queries beside PostgreSQL |
+| A whole transaction that failed was given its cached number again. | reading |
+| The larger reserve let a recovery exhaust a short sequence. | two old stories |
+| Behind a recovery's fence, a leader lifted a mark, and a lost commit was then called safe. | a story, before it landed |
+
+## Targets: speed
+
+The merged work has yet to be timed beside PostgreSQL.
+
+### Each change, by its author's own runs
+
+These are short, and many were on a busy machine. Each journal has the method.
+
+| target | figure | verdict |
 |---|---|---|
-| A forced recovery opens a diverged replica unexamined, if oracles on old disks lose their majority before that node returns. | by reading | A node needs a primary to learn that it has diverged. See [only-recover-chooses](only-recover-chooses.md). |
-| Finalizing can overwrite a generated column's old values, if its function was replaced and uses something that 0.4.0 got wrong. | by design | Nothing stored says which release made a value. To regenerate nothing would keep wrong values. See [one-migration](one-migration.md). |
-| A dump misprints a field of a null composite constant that 0.4.1 stored. An old stored null test still calls its function for each field. | tests | The migration does not yet rewrite these two forms. |
-| `count(*)` over `jsonb_populate_recordset` skips a composite domain's check. A few constructs call a function more or less often than PostgreSQL does. | the search of [evaluated-once](evaluated-once.md) | Not yet mended. |
-| An uncorrelated `LIMIT` with no `ORDER BY` can pick other rows in two uses of one view. | by reading | See [ties](ties.md). |
+| A commit with one sync | [Built](carried-commit.md) and [modelled](carried-commit-model.md), with 39 planted faults in the model and 22 in the code. A transfer takes 21 hops where it took 25, or 7 for 9 if sent whole | **off by default** |
+| 20,000 fresh seeds, the check of the promises and the power cuts, before it is the default | about 2,200 seeds; 54 power cuts with nothing lost; the check is below | **missed** |
+| A straight path for one statement | [Not built](straight-path.md): the executor is 9% of a client thread. Each data node's first thread is full, so a trip to a shard takes 510 µs where 50 is possible | **missed** |
+| Wake-ups | [Polling by a thread's own wait](wake-ups.md) gains about 6%, within the noise. Pinning gained nothing | built |
+| A point read at 256 connections, 1.5 times PostgreSQL; sysbench, 0.6 | 1.05; 0.27. TPC-C and `merchant-interactive` were not run beside PostgreSQL | **missed** |
+| What cost `interactive` 11 to 15% since 0.4.0 | not found | **missed** |
+| `ledger`, 6 times PostgreSQL; `wallet-fee`, 10 | 4.0; 18.7. Without TLS, and with one count of clients for PostgreSQL | **missed**; met |
+| Under Zipf's law, the slowest transfer takes under a second | 64 ms, from 4,898 | met |
+| `function` and `wallet-partitioned` within a fifth of `idempotent` and `wallet` | 0.74, 1.18 and 0.76 in three runs; 1.15 to 1.47 | narrowly **missed**; met |
+| A feed and a backup cost 5%, and lag under 500 ms | 7, 12 and 16%; 307 ms at p99 | **missed**; met |
+| A profile-guided build | It takes 11 minutes, ran badly on a noisy host, and was never compared. It is `3557c751`, and was taken out | **missed** |
+| The fleet: 150,000 a second at a p99 of 50 ms | 147,638 at a p99 of 11.5 s; pooled, all at 132 ms. Its machines were starved, and it had none of the other speed work: [where the time goes](where-the-time-goes.md) | **missed** |
+| Accounts of ten times memory, at half the warm rate | 72%, from 25%, but at four times memory. Hot accounts' p99 fell from 694 ms to 44 | met at that size |
+| A replica writes at most 3.5 KB for a transfer | 2.1 to 3.2 KB over five minutes; about 5 KB at a terabyte, by arithmetic | in part |
+| A full scan three times as fast, and an audit whose cost stays flat | 1.55 times; the recipe is built, and 60 of 60 audits were exact | **missed**; met |
+| Dropping a partition of 100 million rows holds nobody up | 20 million were freed in 21 s, and the p99 rose from 25 ms to 60 | in part |
+| A refill at 200 MiB/s | 56 to 80 MB/s, as before | **missed** |
+| The 45-minute run; an index build that resumes; renaming an enum's label | `bench/ageing` is ready, and was not run. The others were not begun | **missed** |
 
-So the target of a README with no such row is **missed**. It had 17, and plain use had found six more.
+Fat LTO had not finished after 15 minutes on 32 cores, beside another build, so `./dev build --dist` and `./dev package` need a look.
 
-## Targets
+## Targets: ported features
+
+`LISTEN` and `NOTIFY`, temporary tables, materialized views, jsonpath, text search, triggers on views, rules that do nothing instead, event triggers, and names with the database in front have landed. dbt and Procrastinate run in `./dev compat`.
+
+**Bulk index builds have not.** Their port is `97a43841`, an ancestor whose changes were left out. It passed its tests on an earlier form of the carried commit, and has not been compiled since.
+Row security is still refused, so graphile-worker does not install. River, `pg_current_snapshot()`, ranges and the rest were not begun.
+
+## Checks of that work
+
+A model that wrote none of it ran 0.4.1's check of the promises on `f77d9d2e`, once in each form, side by side at a load of about 90. Each had 61 faults. That commit precedes the fair waves, and the recovery of carried commits.
+
+| form | transactions that succeeded | verdicts |
+|---|---|---|
+| default | 436,201 | 39 of 40 held. `alive` broke: a frozen data node died of `SIGHUP` as the shell that had launched the check ended, which was reproduced with `sleep` alone |
+| commits carried | 471,117 | all 40 held. How many commits were really carried was not counted |
+
+Another that wrote none of it crossed the new parts on real processes, beside PostgreSQL: 20,574 generated transactions, 31,310 calls, 1,600 searches, and 203,394 transfers under 24 kills with a feed and a subscriber.
+It also opened what 0.4.1 had left in a crash, and made a rolling upgrade. It found three of the bugs above, a view that is wrongly refused, and five small differences.
+
+**Not traced.**
+
+- On `58db3d37`, a doubling of the cluster whose map lost its leader left one node with two leads and four replicas, and the planted bug `fit-a-shown-addition-again` went unnoticed. Both stories pass on later commits, whose timing differs.
+- At a load of over 100, the case of long arrays on many shards found a shard with no leader. At over 200, 14 long models and stories passed their time limits.
+- Seed 1799564237276125 never settled with commits carried. Its likely cause is fixed, but it was not replayed.
+
+**Tests that were changed.**
+
+- The story of an idle cluster waits a minute longer before it looks, since coordinators now sweep once for temporary storage.
+- The simulator waits for the oracles to hold no rows before it compares the stores. Seed 45 had been checked before a carried commit was logged.
+- Its checker counts `REFRESH` and `REINDEX` as definitions.
+- A record that expected an error for a variable under `@?` went, since PostgreSQL 15.18 gives none. Ledgerline still does.
+- Two tests of wide files pin compactions to two, as they were. A new test of cold rows allows 20 reads in place among 20,000, where its first draft allowed none.
+- The test of routes warms up twice, and expects batches for a published table.
+
+The sections below are of the earlier work.
+
+## Targets: wrong answers, structure, regions and the manual
 
 | target | figure | verdict |
 |---|---|---|
 | A feed sends nothing for a rewrite | done: [no-rewrites-in-feeds](no-rewrites-in-feeds.md) | met |
-| Only `recover` chooses, with no timer | done, with a model and five planted bugs | met, but for the first row above |
+| Only `recover` chooses, with no timer | done, with a model and five planted bugs | met |
 | Version 6 goes, and old data opens | formats 2 to 7 open in tests; a rolling upgrade from the real 0.4.1 went forward, back and forward under load | met |
 | The power cuts pass | 3 runs of 3 | met |
-| An expression is evaluated once | 0.4.1 differs from PostgreSQL on 115 of 400 generated statements; this build on none of 3,500 | met, but for the fourth row above |
-| A dump means what its source meant | every function, operator and cast is dumped and loaded in a test | met for new definitions |
+| An expression is evaluated once | 0.4.1 differs from PostgreSQL on 115 of 400 generated statements; this build on none of 3,500 | met, but for the differences above |
+| A dump means what its source meant | every function, operator and cast is dumped and loaded in a test | met |
 | The default level never acts on a stale read | done, with a model and seven planted faults: [stale-reads](stale-reads.md) | met; its cost is below |
 | One runner, one commit machine, one decoder, one builder, one choice of route, three seams | [statement-runner](statement-runner.md), [commit-machine](commit-machine.md), [engine-split](engine-split.md) | met; the slab still sends its own fused requests |
 | No import cycle in `engine` or `coordinator` | none between `engine`'s files, though its `execute` and `session` folders import each other; `coordinator`'s went from about 35 files to 21 | **missed** |
 | No script of the yardstick is slower beyond its range | `idempotent` is 1.7% slower, with its median below 0.4.1's range, and costs 5% more CPU | **missed**, narrowly; not traced |
 | A shorter wait from an edit in `engine` to a test | 7.2 s to 6.6 s, for a touch that changes no code | barely |
 | A lost region: nothing lost, and commits resume in 1.5 s | real processes, three runs each: 0.91 s after a kill, and 1.27 s after a freeze or a cut; a single writer was blocked for up to 2.75 s | met; simulated one-way cuts take 1.74 s, and flapping 2.02 s |
-| A whole transfer's median across regions is 30 ms | `idempotent` 24 ms, `wallet` 35 ms, `wallet-fee` 98 ms, where the simulator gave 47 | **missed** for `wallet`, whose draw is a third crossing |
-| Across regions, 70% of the throughput with no delay | `idempotent` 44%, **`wallet` 0.8%**, `wallet-fee` 12%: [the figures](../docs/operating/regions.md#what-it-costs) | **missed**; `wallet` collapses, and that is not traced |
+| A whole transfer's median across regions is 30 ms | `idempotent` 24 ms, `wallet` 35 ms, `wallet-fee` 57 ms in the simulator | **missed** for `wallet`, whose draw is a third crossing |
+| Across regions, 70% of the throughput with no delay | `idempotent` 44%, `wallet` 79%, `wallet-fee` 53%: [the figures](../docs/operating/regions.md#what-it-costs). An earlier 0.8% for `wallet` was pgbench's start-up | met for `wallet` in one run; **missed** for the others |
 | A README of at most 800 words | from 1,813 to 743 | met |
 | The manual in the field's words | the operator's pages, guarantees and glossary are rewritten; the reference had only a pass over its wording | in part |
-| Ten times PostgreSQL, and twice a statement at a time | PostgreSQL was not run | not begun |
 
-## Speed beside 0.4.1
+## Speed beside 0.4.1, after the restructuring
 
 `c7334814` and `bebf7a00` ran in turn on an idle machine of 32 cores, three times each, built by `./dev build`. Each figure is a median, with its range.
 The later commits, among them the commit's effects and the pacing for regions, were not timed.
@@ -67,7 +141,7 @@ sysbench oltp_read_write --tables=4 --table-size=100000 --threads=64 --time=8 --
 bench/tpcc/run -warehouses 4 -threads 16 -time 12s -isolation default
 ```
 
-## Independent checks
+## Independent checks of the restructuring
 
 These were made on `bebf7a00` and `8e752d70`, by models that wrote none of the code, on a busy machine. They found no new wrong answer, loss or torn read.
 They precede the pacing for regions.
@@ -94,7 +168,6 @@ Most of these ran at a load of 30 to 190 on 32 cores.
 - `available` missed 2 of 14 single faults in the project's own check, with gaps of 0.56 s after a crash and 1.48 s after a freeze. `in-time` missed once.
 - One run of `tests/upgrade/run` stopped at `status`, on "an election is under way". Its logs were lost. The next run passed, and the script can now keep them.
 - On an idle machine too, the drill counts up to 56 transactions with no answer when a region is lost, in eight faults of nine. Freezes and cuts also give 3 to 17 errors `72000`.
-- `bench/regions` committed nothing in runs of 6 s with 2,048 clients, whose logins take about 10 s. Its default is now 20 s, which was not run: the figures are from `measure` itself.
 - In the simulator, a flapping region cost under 1.5 s before the pacing for distance, and 2.02 s after.
 - The simulator's count for an interactive transfer went from 312 to 335 allocations, and from 2.99 to 3.39 frames. It is noisy, and within its bounds.
 
@@ -112,7 +185,7 @@ Most of these ran at a load of 30 to 190 on 32 cores.
 
 ## Not run, and not covered
 
-- The 30-minute check on a quiet machine, 20,000 fresh seeds, the installed package, and any run on separate machines.
+- The 30-minute check on a quiet machine, 20,000 fresh seeds, the installed package, and regions on separate machines.
 - The check of the promises has no verdict for stale reads, regions or rewrites in feeds, and is not yet part of CI.
 - The pacing for regions and the writers' wait for a renewal have no model or planted bug. The clipping of a shard's promise after a forced recovery has no test.
 - The speed of narrow files on a store of over 1.6 GiB.

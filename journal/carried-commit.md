@@ -45,3 +45,7 @@ For each transfer, with 256 clients and six shards (`testing/sim/tests/costs.rs`
 | the same, carried | 7 | 113 | 0.64 | 1,030 |
 
 Commits still resume within 300 ms of a data node's crash, and of the primary oracle's.
+
+## On real processes
+
+It gives 1.4 to 1.9 times the rate with 64 or 256 connections: see [the release's figures](release-0.5.0.md#targets-speed).

@@ -27,7 +27,20 @@ These were found in the new work, and fixed:
 
 ## Targets: speed
 
-The merged work has yet to be timed beside PostgreSQL.
+`c7334814` and `8ba971c5` ran in turn on an idle machine of 32 cores, with PostgreSQL 15 and two synchronous standbys. Each figure is the median of three windows of 4 s after a warm-up of 2, by `bench/quillpay/measure`,
+with a million accounts, TLS, and the build of `./dev build`. "Carried" has `LEDGERLINE_CARRY_RATE=16MiB`. Every audit was exact.
+
+| transfers a second, and p99 in ms | 0.4.1 | by default | carried | PostgreSQL | target, in times PostgreSQL | by default; carried |
+|---|---|---|---|---|---|---|
+| `interactive`, 64 connections | 8,692; 11 | 9,804 (8,918 to 10,189); 10 | 15,332 (14,651 to 15,505); 8 | 17,181; 7 | 1.1 | **0.57; 0.89** |
+| `interactive`, 256 | 17,572; 27 | 18,646 (17,851 to 18,899); 24 | 25,639 (25,566 to 26,489); 17 | 19,142; 34 | 2 | **0.97; 1.34** |
+| `idempotent`, 64 | | 16,400 (15,522 to 18,746); 8 | 30,704 (29,280 to 30,859); 5 | 24,559; 5 | 1.2 | **0.67**; 1.25 |
+| `orm`, 64 | | | 9,620 (9,502 to 10,561); 10 | | 1 | |
+
+So **every one of these targets is missed by default**, and the carried commit, which is off, gains 1.4 to 1.9 times. PostgreSQL's best rates were 25,782 for `idempotent`, at 256 connections, and 11,122 for `wallet`, at 64.
+
+The same call's runs at 1,024 clients were too short, since the logins took part of each window. They gave `idempotent` 28,999 a second on 0.4.1, 32,208 by default and 35,185 carried, and `wallet` 14,970 and 15,539.
+At 2,048 clients nothing committed in 7 s, in all three runs, probably for the same reason.
 
 ### Each change, by its author's own runs
 
@@ -36,7 +49,7 @@ These are short, and many were on a busy machine. Each journal has the method.
 | target | figure | verdict |
 |---|---|---|
 | A commit with one sync | [Built](carried-commit.md) and [modelled](carried-commit-model.md), with 39 planted faults in the model and 22 in the code. A transfer takes 21 hops where it took 25, or 7 for 9 if sent whole | **off by default** |
-| 20,000 fresh seeds, the check of the promises and the power cuts, before it is the default | about 2,200 seeds; 54 power cuts with nothing lost; the check is below | **missed** |
+| 20,000 fresh seeds, the check of the promises and the power cuts, before it is the default | about 3,900 seeds; 54 power cuts with nothing lost; the check is below | **missed** |
 | A straight path for one statement | [Not built](straight-path.md): the executor is 9% of a client thread. Each data node's first thread is full, so a trip to a shard takes 510 µs where 50 is possible | **missed** |
 | Wake-ups | [Polling by a thread's own wait](wake-ups.md) gains about 6%, within the noise. Pinning gained nothing | built |
 | A point read at 256 connections, 1.5 times PostgreSQL; sysbench, 0.6 | 1.05; 0.27. TPC-C and `merchant-interactive` were not run beside PostgreSQL | **missed** |
@@ -75,11 +88,15 @@ A model that wrote none of it ran 0.4.1's check of the promises on `f77d9d2e`, o
 Another that wrote none of it crossed the new parts on real processes, beside PostgreSQL: 20,574 generated transactions, 31,310 calls, 1,600 searches, and 203,394 transfers under 24 kills with a feed and a subscriber.
 It also opened what 0.4.1 had left in a crash, and made a rolling upgrade. It found three of the bugs above, a view that is wrongly refused, and five small differences.
 
+3,460 fresh seeds ran on `dde05dec`, half of them with commits carried. None gave a wrong answer or lost a commit. Two failed, and head the next list.
+
 **Not traced.**
 
+- In seed 1799567571545941, a listener's connection was ended with `08006` for missed notifications, though nothing had been cut off for five minutes. The seed steps clocks, which may expire the queue's pages early.
+- In seed 1799567847733780, the oracles had no primary at the end. One had restarted, and waited for another that seems to have been under the lasting fault. That may be the simulator taking two out at once.
 - On `58db3d37`, a doubling of the cluster whose map lost its leader left one node with two leads and four replicas, and the planted bug `fit-a-shown-addition-again` went unnoticed. Both stories pass on later commits, whose timing differs.
 - At a load of over 100, the case of long arrays on many shards found a shard with no leader. At over 200, 14 long models and stories passed their time limits.
-- Seed 1799564237276125 never settled with commits carried. Its likely cause is fixed, but it was not replayed.
+- Seed 1799564237276125 never settled with commits carried. Its likely cause is fixed, and it now passes, though with other timing.
 
 **Tests that were changed.**
 

@@ -42,6 +42,15 @@ So **every one of these targets is missed by default**, and the carried commit, 
 The same call's runs at 1,024 clients were too short, since the logins took part of each window. They gave `idempotent` 28,999 a second on 0.4.1, 32,208 by default and 35,185 carried, and `wallet` 14,970 and 15,539.
 At 2,048 clients nothing committed in 7 s, in all three runs, probably for the same reason.
 
+So `c7334814` and `dde05dec` ran again, three times in turn, by `bench/compare BINARY --runs 1 --accounts 1000000 --scripts idempotent,wallet --clients 1024 --seconds 10`. Every answer was right.
+
+| | 0.4.1: a second; p99 ms; servers' CPU µs | `dde05dec` | times PostgreSQL's best, from the call above | target |
+|---|---|---|---|---|
+| `idempotent` | 83,426 (81,137 to 85,793); 22; 214 | **80,616** (73,614 to 81,375); 26; 267 | **3.1** | 7, and the goal is 10 |
+| `wallet` | 38,774 (36,879 to 39,140); 58; 533 | 42,261 (38,086 to 42,752); **66**; 545 | 3.8, but over 50 ms | 6 |
+
+**So the main figure has not risen.** The p99 was worse in every run, and `idempotent` costs a quarter more CPU. The longer polling is the first suspect, since it was never timed at this load. That was not traced.
+
 ### Each change, by its author's own runs
 
 These are short, and many were on a busy machine. Each journal has the method.

@@ -79,6 +79,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Recall => shard::fuzz::RECALL,
         Method::Write => Bodies::request::<ToShard<verb::Write>>(),
         Method::MarkedWrite => Bodies::request::<ToShard<verb::MarkedWrite>>(),
+        Method::Load => Bodies::request::<ToShard<verb::Load>>(),
         Method::Rewind => Bodies::request::<ToShard<verb::Rewind>>(),
         Method::Attest => Bodies::request::<ToShard<verb::Attest>>(),
         Method::Prepare => Bodies::request::<ToShard<verb::Prepare>>(),

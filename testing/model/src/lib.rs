@@ -9,6 +9,7 @@
 //! | [`gaps`] | the timestamps that the oracle leaves below a commit, for its changes |
 //! | [`row`] | one row's additions and spills, through elections, handovers and splits |
 //! | [`hot_row`] | how a row passes between writers and adders |
+//! | [`index_load`] | an entry that is loaded from a snapshot with no lock, while writers change its row |
 //! | [`wave`] | numbered transactions that share one turn at a row |
 //! | [`stand_ins`] | locks that a failed run or a proxy holds for others, which must make no cycle |
 //! | [`lost_oracle`] | how long a queue holds a row while its coordinator has no oracle |
@@ -43,6 +44,7 @@ pub mod forwarded_join;
 pub mod gaps;
 pub mod histories;
 pub mod hot_row;
+pub mod index_load;
 pub mod lost_oracle;
 pub mod members;
 pub mod merge;

@@ -98,6 +98,7 @@ pub enum Method {
     Survey = 85,
     ReadNewest = 100,
     ScanNewest = 101,
+    Load = 142,
     Meet = 148,
     Retrace = 149,
     AskToResolve = 161,
@@ -155,6 +156,7 @@ impl Method {
             Self::Read
             | Self::Scan
             | Self::Export
+            | Self::Load
             | Self::Recall
             | Self::Write
             | Self::Rewind

@@ -112,19 +112,8 @@ impl Table {
         for key in &index.keys {
             fields.push(catalog.compute(&key.value, values, Computed::entry_of(self, index))?);
         }
-        let is_unique = match index.uniqueness {
-            Uniqueness::NotUnique => false,
-            Uniqueness::NullsDistinct => !fields.iter().any(Value::is_null),
-            Uniqueness::NullsNotDistinct => true,
-        };
         fields.extend(self.key.iter().map(|&column| values[column].clone()));
-        let keyed = if is_unique {
-            &fields[..index.keys.len()]
-        } else {
-            &fields[..]
-        };
-        let key = key::encode_placed(index.id, keyed, index.placed_by);
-        self.check_entry_size(index, &key)?;
+        let (key, is_unique) = index.key_of(&fields, &self.name)?;
         Ok(Some(Entry {
             key,
             row: row::encode(&fields),
@@ -142,17 +131,28 @@ impl Table {
         };
         Ok(key::encode(self.id, fields.iter().skip(indexed)))
     }
+}
 
-    fn check_entry_size(&self, index: &Index, key: &Key) -> Result<(), SqlError> {
-        let (size, name) = (key.primary_key().len(), &index.name);
+impl Index {
+    /// The key of the entry that has these fields, and whether it must be unique. The index is an ordered one.
+    pub fn key_of(&self, fields: &[Value], table_name: &str) -> Result<(Key, bool), SqlError> {
+        let indexed = &fields[..self.keys.len()];
+        let is_unique = match self.uniqueness {
+            Uniqueness::NotUnique => false,
+            Uniqueness::NullsDistinct => !indexed.iter().any(Value::is_null),
+            Uniqueness::NullsNotDistinct => true,
+        };
+        let keyed = if is_unique { indexed } else { fields };
+        let key = key::encode_placed(self.id, keyed, self.placed_by);
+        let (size, name) = (key.primary_key().len(), &self.name);
         if size <= MAX_KEY_BYTES {
-            return Ok(());
+            return Ok((key, is_unique));
         }
         let message =
             format!("index row size {size} exceeds maximum {MAX_KEY_BYTES} for index \"{name}\"");
         Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
             .with_hint("Index a hash of the value instead, such as its md5.")
-            .with_table(&self.name)
+            .with_table(table_name)
             .with_constraint(name))
     }
 }

@@ -461,7 +461,7 @@ impl<'a> Author<'a> {
             changes.push((key, change));
             draft.own_mut().entries.insert(entry);
             if let Some(Object::Table(table)) = &new {
-                changes.extend(build::declared(before, table));
+                changes.extend(build::declared(before, table, &self.catalogs.coordinator));
             }
             draft.own_mut().objects.insert(oid, new);
         }

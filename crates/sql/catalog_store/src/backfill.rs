@@ -1,53 +1,96 @@
 //! Gives a table's older rows their entries in a new index, while its writers keep up the rest.
 //!
-//! No row is locked, so a writer that leaves the indexed values alone notices nothing. Instead each
-//! entry is locked first, and its row is then read again at a fresh timestamp. A writer that changes
+//! No row is locked, so a writer that leaves the indexed values alone notices nothing.
+//!
+//! Entries are made from a snapshot, and loaded in bulk wherever no writer has touched their keys. Those
+//! are still right: a writer that changes a row's values locks its old entry, and leaves a tombstone there.
+//!
+//! Each of the others is locked first, and its row is then read again at a fresh timestamp. A writer that changes
 //! those values must lock the same entry to remove it. So it has either committed, and the second
 //! read shows that, or it comes afterwards, and removes what is written here.
 
 use std::rc::Rc;
 
-use base::Key;
+use base::{HashMap, Key, Timestamp};
 use bytes::Bytes;
 use catalog::{Entry, Index, Table};
-use coordinator::{Aim, Change, IfHeld, Lock, Mode, Written};
-use failure::Failure;
+use coordinator::{Aim, Change, IfHeld, Lock, Lot, Mode, Transaction, Written};
+use failure::{Cause, Failure};
 use futures_util::future::try_join_all;
-use types::{Value, row};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use types::row;
 
 use super::{Catalogs, Sponsor, duplicate_in};
 
 /// A writer that wants an entry may wait for one transaction of this many bytes.
 const MAX_BATCH_BYTES: usize = 128 << 10;
 /// How many of those run at once.
-pub const BATCHES_AT_ONCE: usize = 4;
+const BATCHES_AT_ONCE: usize = 4;
+/// How many lots are on their way to each shard, and to all.
+const LOTS_FOR_A_SHARD: usize = 4;
+const MAX_LOTS_AT_ONCE: usize = 64;
+/// A lot that fails so often fails its whole step.
+const MAX_ATTEMPTS: usize = 3;
+/// Rows are read again in batches of about this much.
+const REREAD_BYTES: usize = 2 << 20;
 
-/// A row's key, and the entry that it had when it was last seen.
-type Wanted = (Key, Entry);
+/// A row's key, and that of the entry that it had when it was last seen.
+type Wanted = (Key, Key);
 
 /// An index, its table, and the catalog that has them.
-pub(super) type Subject<'a> = (&'a Rc<catalog::Catalog>, &'a Rc<Table>, &'a Index);
+pub type Subject<'a> = (&'a Rc<catalog::Catalog>, &'a Rc<Table>, &'a Index);
 
 impl Catalogs {
-    /// Afterwards each of `rows` has its entry, whatever has become of it.
-    pub(super) async fn backfill(
+    /// Returns what is left of entries that were made from the `snapshot`.
+    pub(super) async fn load_all(
         &self,
-        subject @ (catalog, table, index): Subject<'_>,
-        rows: &[Vec<Value>],
+        waves: Vec<Vec<Lot>>,
+        snapshot: Timestamp,
+        sponsor: &Sponsor,
+    ) -> Result<Vec<Lot>, Failure> {
+        let at_once = (LOTS_FOR_A_SHARD * waves[0].len()).min(MAX_LOTS_AT_ONCE);
+        let loads = stream::iter(waves.into_iter().flatten()).map(async |lot| {
+            for _ in 1..MAX_ATTEMPTS {
+                match self.load_apart(&lot, snapshot, sponsor).await {
+                    Err(failure) if failure.cause != Cause::Refused => {}
+                    outcome => return outcome,
+                }
+            }
+            self.load_apart(&lot, snapshot, sponsor).await
+        });
+        loads.buffer_unordered(at_once).try_concat().await
+    }
+
+    /// In a transaction of its own. Returns what is left.
+    async fn load_apart(
+        &self,
+        lot: &Lot,
+        snapshot: Timestamp,
+        sponsor: &Sponsor,
+    ) -> Result<Vec<Lot>, Failure> {
+        resources::room::check_growth(self.placement.room())?;
+        let mut txn = self.begin_within(sponsor.generation).await?;
+        let left = txn.load(std::slice::from_ref(lot), snapshot).await?;
+        txn.commit().await.map_err(Failure::of_side_effect)?;
+        Ok(left)
+    }
+
+    /// Afterwards the index has each of these entries, if its row still does.
+    pub(super) async fn enter_all(
+        &self,
+        subject @ (_, table, index): Subject<'_>,
+        lot: &Lot,
         sponsor: &Sponsor,
     ) -> Result<(), Failure> {
         resources::room::check_growth(self.placement.room())?;
-        binder::indexed::check_upkeep(table, catalog)?;
         let (mut batches, mut bytes) = (vec![Vec::new()], 0);
-        for values in rows {
-            for entry in table.entries(index, values, catalog)? {
-                bytes += entry.key.as_bytes().len() + entry.row.len();
-                let batch = batches.last_mut().expect("there is one");
-                batch.push((table.key_of(values), entry));
-                if bytes >= MAX_BATCH_BYTES || batch.len() >= self.batch_rows {
-                    batches.push(Vec::new());
-                    bytes = 0;
-                }
+        for (key, row) in lot.each() {
+            bytes += key.as_bytes().len() + row.len();
+            let batch = batches.last_mut().expect("there is one");
+            batch.push((table.owner_of(index, &row)?, key));
+            if bytes >= MAX_BATCH_BYTES || batch.len() >= self.batch_rows {
+                batches.push(Vec::new());
+                bytes = 0;
             }
         }
         let nobody = Sponsor::default();
@@ -67,42 +110,27 @@ impl Catalogs {
     /// Writes the entries in one transaction, but for those that it returns, which others hold.
     async fn enter(
         &self,
-        (catalog, table, index): Subject<'_>,
+        subject @ (_, table, index): Subject<'_>,
         wanted: &[Wanted],
         if_held: IfHeld,
         sponsor: &Sponsor,
     ) -> Result<Vec<Wanted>, Failure> {
         let mut txn = self.begin_for(sponsor).await?;
         let (mode, aim) = (Mode::Update, Aim::Key);
-        let lock =
-            |(_, entry): &Wanted| (entry.key.clone(), Change::Lock(Lock { mode, aim, if_held }));
+        let lock = |(_, entry): &Wanted| (entry.clone(), Change::Lock(Lock { mode, aim, if_held }));
         let found = txn.write(wanted.iter().map(lock).collect()).await?;
         if !base::planted!("backfill-from-an-old-snapshot") {
             txn.refresh().await?;
         }
-        // A row may have many entries, and is read once for them all.
-        let mut keys = Vec::from_iter(wanted.iter().map(|it| it.0.clone()));
-        keys.dedup();
-        let mut current = base::HashMap::default();
-        for (key, row) in keys.iter().zip(txn.get(&keys).await?) {
-            let entries = row
-                .map(|row| table.entries(index, &table.decode(&row)?, catalog))
-                .transpose()?;
-            current.extend(
-                entries
-                    .into_iter()
-                    .flatten()
-                    .map(|it| ((key.clone(), it.key.clone()), it)),
-            );
-        }
-        let (mut held, mut entries) = (Vec::new(), base::HashMap::<Key, Bytes>::default());
+        let mut current = entries_now(subject, &txn, wanted).await?;
+        let (mut held, mut entries) = (Vec::new(), HashMap::<Key, Bytes>::default());
         let mut changes = Vec::new();
         for (wanted, found) in wanted.iter().zip(found) {
             if found == Written::Skipped {
                 held.push(wanted.clone());
                 continue;
             }
-            let Some(entry) = current.remove(&(wanted.0.clone(), wanted.1.key.clone())) else {
+            let Some(entry) = current.remove(wanted).flatten() else {
                 base::rare!("sql: a row has changed under a backfill");
                 continue;
             };
@@ -121,4 +149,30 @@ impl Catalogs {
         txn.commit().await.map_err(Failure::of_side_effect)?;
         Ok(held)
     }
+}
+
+/// Each of the `wanted` entries, if its row has it in the transaction's snapshot.
+async fn entries_now(
+    (catalog, table, index): Subject<'_>,
+    txn: &Transaction,
+    wanted: &[Wanted],
+) -> Result<HashMap<Wanted, Option<Entry>>, Failure> {
+    let mut current = HashMap::from_iter(wanted.iter().map(|it| (it.clone(), None)));
+    // A row may have many entries, and is read once for them all.
+    let mut keys = Vec::from_iter(wanted.iter().map(|it| it.0.clone()));
+    keys.sort_unstable();
+    keys.dedup();
+    let (mut keys, mut count) = (&keys[..], 4);
+    while let Some(some @ [_, ..]) = keys.split_off(..count.min(keys.len())) {
+        let rows = txn.get(some).await?;
+        let widest = rows.iter().flatten().map(Bytes::len).max().unwrap_or(1);
+        count = (REREAD_BYTES / widest).clamp(1, 16 * count);
+        for (key, row) in some.iter().zip(rows).filter_map(|it| Some((it.0, it.1?))) {
+            for entry in table.entries(index, &table.decode(&row)?, catalog)? {
+                (current.entry((key.clone(), entry.key.clone())))
+                    .and_modify(|it| *it = Some(entry));
+            }
+        }
+    }
+    Ok(current)
 }

@@ -18,16 +18,15 @@ use std::time::Duration;
 use base::{Generation, Key, KeySpan, TableId, Timestamp};
 use binder::definition::Step;
 use catalog::{Catalog, Index, IndexState, Oid, Relation, SearchPath, Table};
-use coordinator::{Aim, Change, IfHeld, Lock, Mode, Written};
+use coordinator::{Aim, Change, Coordinator, IfHeld, Lock, Mode, Written};
 use failure::{Cause, Failure};
 use futures_lite::future::or;
 use types::time::Zone;
 use types::{SqlError, SqlState, Value, key, row};
 
 use super::author::Settled;
-use super::backfill::BATCHES_AT_ONCE;
 use super::gate::{Kind, Leftover};
-use super::{Catalogs, Request, Shield, Sponsor, TableRows, stored};
+use super::{Catalogs, Entries, Request, Shield, Sponsor, stored};
 
 const LOOK_FOR_ORPHANS_EVERY: Duration = Duration::from_secs(2);
 /// How long a statement that has failed waits to remove its index, before it leaves that for later.
@@ -39,8 +38,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const MAX_FAILURES: u32 = 50;
 /// How many times in a row a build may be adopted, if none of those takes its backfill further.
 const MAX_ADOPTIONS: i64 = 3;
-/// A backfill gathers no more rows than take this much. It reads each of them a second time.
-const MAX_WAITING_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Build {
@@ -73,10 +70,11 @@ enum Progress {
 }
 
 /// Records the builds of those of `table`'s unfinished indexes that are new.
-pub fn declared(before: &Catalog, table: &Table) -> Vec<(Key, Change)> {
+pub fn declared(before: &Catalog, table: &Table, coordinator: &Coordinator) -> Vec<(Key, Change)> {
+    // A build that began before an upgrade may have had writers that left no tombstones.
     let record = |index: &Index| {
         let (database, index) = (before.database(), index.oid);
-        Build { database, index }.record(&KeySpan::table(table.id).start)
+        Build { database, index }.record(&KeySpan::table(table.id).start, coordinator.may_load())
     };
     let is_new = |it: &&Index| !it.is_complete() && before.relation(it.oid).is_none();
     table.indexes.iter().filter(is_new).map(record).collect()
@@ -97,10 +95,11 @@ impl Build {
         )
     }
 
-    /// Its row is `(database, index, next key)`. All are in one slot.
-    fn record(self, next: &[u8]) -> (Key, Change) {
+    /// Its row is `(database, index, next key)`, and then `true` if it may load in bulk. All are in one slot.
+    fn record(self, next: &[u8], may_load: bool) -> (Key, Change) {
         let [database, index] = [self.database, self.index].map(|it| i64::from(it.0).into());
-        let row = row::encode(&[database, index, Value::Bytes(next.into())]);
+        let fields = [database, index, Value::Bytes(next.into()), true.into()];
+        let row = row::encode(&fields[..3 + usize::from(may_load)]);
         (self.key("build"), Change::Put(Some(row)))
     }
 
@@ -402,40 +401,40 @@ impl Catalogs {
     async fn backfill_the_rest(
         &self,
         build: Build,
-        subject @ (_, table, _): super::backfill::Subject<'_>,
+        subject: super::backfill::Subject<'_>,
         sponsor: &Sponsor,
         failures: &mut u32,
     ) -> Result<(), Failure> {
-        let reader = self.coordinator.begin().await?.reader();
+        let now = self.coordinator.begin().await?;
+        let reader = now.reader();
         let recorded = reader.get(&[build.key("build")]).await?.pop().flatten();
-        let start = match recorded
+        let (mut start, may_load) = match recorded
             .map(|row| row::decode(&row))
             .transpose()?
             .as_deref()
         {
-            Some([_, _, Value::Bytes(next)]) => next.to_vec(),
+            Some([_, _, Value::Bytes(next), rest @ ..]) => (next.to_vec(), !rest.is_empty()),
             _ => return Ok(()),
         };
-        let (mut rows, mut waiting) = (TableRows::from(&reader, table, start), Vec::new());
-        let mut waiting_bytes = 0;
+        let mut entries = Entries::new(self, subject, &reader, start.clone());
         loop {
-            let page = rows.next().await?;
-            let is_last = page.is_none();
-            for values in page.into_iter().flatten() {
-                waiting_bytes += row::held_bytes(&values);
-                waiting.push(values);
+            binder::indexed::check_upkeep(subject.1, subject.0)?;
+            let waves = entries.next().await?;
+            if waves.is_empty() {
+                return Ok(());
             }
-            let is_full = waiting.len() >= BATCHES_AT_ONCE * self.batch_rows;
-            if is_last || is_full || waiting_bytes >= MAX_WAITING_BYTES {
-                waiting_bytes = 0;
-                self.backfill(subject, &waiting, sponsor).await?;
-                let Some(last) = waiting.drain(..).next_back().filter(|_| !is_last) else {
-                    return Ok(());
-                };
-                let record = build.record(table.key_of(&last).as_bytes());
-                self.note(vec![record, build.forget_adoptions()], sponsor.generation)
-                    .await?;
-                *failures = 0;
+            let left = match may_load {
+                true => self.load_all(waves, now.snapshot(), sponsor).await?,
+                false => waves.concat(),
+            };
+            for lot in left.iter().filter(|it| !it.rows.is_empty()) {
+                base::rare!("sql: a backfill enters what it could not load");
+                self.enter_all(subject, lot, sponsor).await?;
+            }
+            if let Some(frontier) = entries.frontier().filter(|it| *it > start) {
+                let changes = vec![build.record(&frontier, may_load), build.forget_adoptions()];
+                self.note(changes, sponsor.generation).await?;
+                (start, *failures) = (frontier, 0);
             }
         }
     }

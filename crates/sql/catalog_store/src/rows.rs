@@ -6,9 +6,7 @@ use base::KeySpan;
 use catalog::{Index, Table};
 use coordinator::{Order, Pages, Reader, Scan};
 use failure::Failure;
-use types::{
-    Direction, Expr, Nulls, Output, Selected, Selection, SortKey, SqlError, SqlState, Value,
-};
+use types::{Direction, Expr, Output, Selected, Selection, SqlError, SqlState, Value};
 
 /// Whole rows, a page at a time.
 pub struct TableRows(Pages);
@@ -16,56 +14,32 @@ pub struct TableRows(Pages);
 impl TableRows {
     /// Those for which `filter` holds, in no order.
     pub fn any(reader: &Reader, table: &Table, filter: Option<Expr>) -> Self {
-        Self::open(
-            reader,
-            table,
-            KeySpan::table(table.id),
-            filter,
-            Order::Any,
-            |_| true,
-        )
+        Self::open(reader, table, filter, |_| true)
     }
 
     /// The same, with nulls in all but these columns.
     pub fn only(columns: &[usize], reader: &Reader, table: &Table, filter: Expr) -> Self {
-        let (span, is_read) = (KeySpan::table(table.id), |it| columns.contains(&it));
-        Self::open(reader, table, span, Some(filter), Order::Any, is_read)
-    }
-
-    /// Those whose keys are not below `start`, in the order of their keys.
-    pub fn from(reader: &Reader, table: &Table, start: Vec<u8>) -> Self {
-        let span = KeySpan {
-            start,
-            ..KeySpan::table(table.id)
-        };
-        Self::open(reader, table, span, None, Order::Sorted, |_| true)
+        Self::open(reader, table, Some(filter), |it| columns.contains(&it))
     }
 
     fn open(
         reader: &Reader,
         table: &Table,
-        span: KeySpan,
         filter: Option<Expr>,
-        order: Order,
         is_read: impl Fn(usize) -> bool,
     ) -> Self {
         let value = |column| match is_read(column) {
             true => Expr::Column(column),
             false => Expr::Constant(Value::Null),
         };
-        let by = |&column: &usize| SortKey {
-            column,
-            direction: Direction::Ascending,
-            nulls: Nulls::Last,
-        };
         let output = Output::Rows {
             columns: (0..table.columns.len()).map(value).collect(),
-            order: (table.key.iter().filter(|_| order == Order::Sorted).map(by)).collect(),
+            order: Vec::new(),
             limit: None,
         };
         let padding = table.padding.clone();
         Self(reader.scan(Scan {
-            span,
+            span: KeySpan::table(table.id),
             slot: None,
             selection: Arc::new(Selection {
                 joins: Vec::new(),
@@ -75,7 +49,7 @@ impl TableRows {
                 output,
             }),
             parameters: Arc::default(),
-            order,
+            order: Order::Any,
             direction: Direction::Ascending,
             own_writes: reader.own_writes_to(table.id),
         }))

@@ -41,6 +41,7 @@ mod holds;
 mod in_doubt;
 mod in_order;
 mod inspect;
+mod load;
 mod local_locks;
 mod log_numbers;
 mod logging;
@@ -83,6 +84,7 @@ pub use error::{Interruption, TxnError};
 pub use fence::{FenceKind, LockingReads};
 pub use found::Found;
 pub use freshness::Arrival;
+pub use load::Lot;
 pub use local_locks::{Attend, Attendance, Inquiry, LocalLocks, Users, serve_lock_directory};
 pub use oracle::{CatalogEpoch, Stamp};
 pub use predecessor::Predecessor;
@@ -90,7 +92,7 @@ pub use protocol::Jump;
 pub use protocol::gc::table_tombstone;
 pub use protocol::{
     Aim, Availability, Change, IfHeld, Lock, Mode, Receipt, RowFilter, Search, WriteBasis, Written,
-    disks_are_full, move_marker,
+    disks_are_full, move_marker, pack_row, packed_rows,
 };
 pub use reader::Reader;
 pub use retry_point::RetryPoint;

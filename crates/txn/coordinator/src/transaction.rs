@@ -417,7 +417,7 @@ impl Transaction {
         stale.unwrap_or(error)
     }
 
-    fn note_table(&mut self, table: TableId) -> Result<(), SqlError> {
+    pub(crate) fn note_table(&mut self, table: TableId) -> Result<(), SqlError> {
         if self.written_tables.contains(&table) {
             return Ok(());
         }
@@ -471,7 +471,7 @@ impl Transaction {
 
     /// Stops once a shard turns out to have split. A share that has its answer by then is never sent
     /// again, so its shard need not keep that.
-    async fn write_shares(
+    pub(crate) async fn write_shares(
         &mut self,
         snapshot: Timestamp,
         shares: Shares<(Route, Vec<(Key, Change)>)>,

@@ -6,6 +6,7 @@ pub mod deadlock;
 mod export;
 pub mod gc;
 mod lane;
+mod load;
 mod marks;
 mod mutations;
 mod packed;
@@ -31,6 +32,7 @@ pub use commit_machine::{Finish, Mark, Outcome, Prepared, Promise};
 pub use self::commit::{Backdated, FinishV7, Fused, Prepare, RenewWatch, Watch, Watched};
 pub use self::export::{Export, Exported};
 pub use self::lane::{BulkLane, Room};
+pub use self::load::{Load, PackedRow, pack_row, packed_rows};
 pub use self::marks::{MAX_MARKED_ROWS, MarkedFused, MarkedWrite};
 pub use self::packed::PackedSelection;
 pub use self::precedence::{

@@ -128,8 +128,8 @@ pub enum Change {
     ),
     /// Writes or deletes, whatever is there and however new.
     Put(Option<Bytes>),
-    /// Deletes the newest version, if that is just this row. If not, it still keeps the key locked,
-    /// so that an index's backfill cannot put the row there meanwhile.
+    /// Deletes the newest version, if that is just this row. If it is another, it keeps the key locked.
+    /// If there is none, outside the catalog, it leaves a tombstone, so that an index's backfill cannot [load](crate::Load) the row there.
     Remove(Bytes),
     Lock(Lock),
 }

@@ -39,6 +39,7 @@ impl Shards {
         self.serve(server, verbs::write);
         self.serve(server, verbs::marked_write);
         self.serve(server, verbs::test_locks);
+        self.serve(server, crate::leader::spill::load);
         self.serve(server, crate::leader::allotments::allot);
         self.serve(server, crate::leader::precedence::precede);
         self.serve(server, crate::leader::continuity::meet);

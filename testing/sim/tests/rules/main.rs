@@ -33,6 +33,7 @@ mod handovers;
 mod hard_cases;
 mod heavy;
 mod history;
+mod index_builds;
 mod large_writes;
 mod leases;
 mod lock_order;

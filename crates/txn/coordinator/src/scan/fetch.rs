@@ -2,6 +2,7 @@
 //!
 //! Shards keep their rows in one order, so where one splits both halves go on from the same key.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -51,6 +52,9 @@ pub struct Fetches {
     pub merge_order: Option<Rc<[SortKey]>>,
     columns: ColumnSet,
     pending: FuturesUnordered<LocalFuture<'static, Result<(usize, Fetched), TxnError>>>,
+    /// The key at which each of those starts.
+    starts: Rc<SharedCell<BTreeMap<u64, Vec<u8>>>>,
+    started: u64,
     last_page_bytes: usize,
     verdicts: LatestVerdicts,
     /// The bytes that wide pages may yet take.
@@ -118,6 +122,8 @@ impl Fetches {
             merge_order: None,
             columns,
             pending: FuturesUnordered::new(),
+            starts: Rc::default(),
+            started: 0,
             last_page_bytes: 0,
             verdicts: Rc::default(),
             room: Semaphore::new(MAX_WAITING_BYTES).into(),
@@ -131,6 +137,9 @@ impl Fetches {
         let (verdicts, snapshot) = (self.verdicts.clone(), self.snapshot.clone());
         let (sender, slots) = (self.sender.clone(), self.within(route.slots));
         let (columns, pieces) = (self.columns, self.pieces.clone());
+        self.started += 1;
+        let (starts, number) = (self.starts.clone(), self.started);
+        starts.borrow_mut().insert(number, verb.span.start.clone());
         let read = move || {
             let request = ToShard {
                 route,
@@ -167,6 +176,7 @@ impl Fetches {
         });
         let fetched = async move {
             let (fetched, _room) = receiver.await.expect("a fetch answers")?;
+            starts.borrow_mut().remove(&number);
             Ok((lane, fetched))
         };
         self.pending.push(Box::pin(fetched));
@@ -186,6 +196,10 @@ impl Fetches {
 
     pub fn host(&self) -> &Host {
         &self.shared.host
+    }
+
+    pub fn least_start(&self) -> Option<Vec<u8>> {
+        self.starts.borrow().values().min().cloned()
     }
 
     pub fn count(&self) -> usize {

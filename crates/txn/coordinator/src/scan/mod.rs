@@ -150,6 +150,12 @@ impl Pages {
         self.fetches.go_on(&rest);
     }
 
+    /// A key below which an ascending scan has given every row, if it can tell.
+    pub fn frontier(&self) -> Option<Vec<u8>> {
+        let holds_none = self.merge.is_none() && self.ready.is_empty() && self.put_off.is_empty();
+        self.fetches.least_start().filter(|_| holds_none)
+    }
+
     /// How many pages of an unsorted scan have been asked for and not yet taken.
     pub fn on_their_way(&self) -> usize {
         self.merge.as_ref().map_or(self.fetches.count(), |_| 0)

@@ -1,14 +1,14 @@
 //! Reads the rows of a large write in one pass, off the node's thread, before they are locked.
 //!
-//! Looking each up is half of what a COPY costs a leader. A row changes only while it is locked, or
-//! spilled. So a preview holds until a lock among the rows still to come is released, and it stops
-//! at a spilled row. Whatever it does not cover is looked up as usual.
+//! Looking each up is half of what a COPY costs a leader. A row changes only while it is locked, spilled
+//! or loaded. So a preview holds until there is a release or a load among the rows still to come, and it
+//! stops at a spilled row. Whatever it does not cover is looked up as usual.
 
 use std::cell::Cell;
 use std::ops::ControlFlow;
 use std::rc::Rc;
 
-use base::{Key, TxnId};
+use base::{Key, KeySpan, TxnId};
 use bytes::Bytes;
 use protocol::Change;
 use storage::{DiskError, Space};
@@ -42,6 +42,15 @@ impl ReleaseWatcher for Watch {
             && !base::planted!("trust-a-stale-preview")
         {
             base::rare!("shard: a preview goes stale");
+            self.is_stale.set(true);
+        }
+    }
+
+    fn note_load(&self, span: &KeySpan) {
+        let mut to_come = self.keys[self.next.get()..].iter();
+        if to_come.any(|key| span.contains(key.as_bytes()))
+            && !base::planted!("preview-past-a-load")
+        {
             self.is_stale.set(true);
         }
     }

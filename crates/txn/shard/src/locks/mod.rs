@@ -56,6 +56,9 @@ const MAX_BLOCKERS: usize = 256;
 /// Is told of each key at which a lock is released, since its row may then have changed.
 pub trait ReleaseWatcher {
     fn note_release(&self, key: &Key);
+
+    /// Rows in `span` have been written with no locks at all.
+    fn note_load(&self, span: &base::KeySpan);
 }
 
 #[derive(Default)]
@@ -367,6 +370,11 @@ impl Locks {
     pub fn watch(&mut self, watch: Rc<dyn ReleaseWatcher>) {
         self.watches.retain(|watch| watch.strong_count() > 0);
         self.watches.push(Rc::downgrade(&watch));
+    }
+
+    pub fn note_load(&self, span: &base::KeySpan) {
+        let watches = self.watches.iter().filter_map(|it| it.upgrade());
+        watches.for_each(|it| it.note_load(span));
     }
 
     /// Changes a lock, and then serves whoever can be served.

@@ -6,7 +6,7 @@ use protocol::{
     Aim, Caller, Change, Found, IfHeld, Lock, Mode, OnConflict, Refusal, WriteBasis, Written,
     too_large,
 };
-use types::Echo;
+use types::{Echo, Type};
 
 use super::claim::Claim;
 use super::costly::{Computed, Evaluation, Job, Unjudged, matches_cheaply};
@@ -309,6 +309,10 @@ impl Writer<'_> {
             (Change::Remove(old), row) if row == Some(&old) => (Mark::Row(None), Written::Mutated),
             (Change::Remove(_), _) if base::planted!("remove-what-is-absent-unlocked") => {
                 (Mark::Nothing, Written::Unmatched)
+            }
+            // The keeper of a gate must learn that it was gone.
+            (Change::Remove(_), None) if target.key.table().0 >= Type::FIRST_FREE_OID.into() => {
+                (Mark::Row(None), Written::Mutated)
             }
             (Change::Remove(_), _) => (Mark::RowLock(Mode::Update), Written::Unmatched),
             (Change::Lock(Lock { mode, aim, .. }), row)

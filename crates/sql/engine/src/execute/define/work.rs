@@ -2,11 +2,11 @@
 
 use std::rc::Rc;
 
-use base::Key;
+use base::{Key, KeySpan};
 use binder::definition::{Alteration, Work};
 use catalog::{Catalog, Index, IndexState, Object, Oid, Relation, Sequence, Source, Table};
-use catalog_store::{TableRows, duplicate_in};
-use coordinator::{Change, Reader, Transaction, TxnError};
+use catalog_store::{Entries, TableRows, duplicate_in};
+use coordinator::{Change, Lot, Reader, Transaction, TxnError};
 use planner::{PlanContext, Target};
 use types::{SqlError, SqlState, key};
 
@@ -15,6 +15,7 @@ use crate::{Failure, SessionState};
 
 /// A request is closed once it is this large, so that it fits in a frame.
 const MAX_BATCH_BYTES: usize = 1 << 20;
+const LOTS_INSERTED_AT_ONCE: usize = 4;
 
 impl Executor {
     pub(super) async fn work_on_rows(
@@ -94,7 +95,7 @@ impl Context<'_> {
             Work::Bound { sequence } => self.validate_position(sequence).await?,
             Work::Build { index } => {
                 if let Some(Relation::Index(table, index)) = catalog.relation(index) {
-                    self.build(reader, table, index, |_| false).await?;
+                    self.load(reader, table, index).await?;
                 }
             }
             Work::Rebuild { index } => return self.rebuild(index, &mut alteration.warnings).await,
@@ -203,6 +204,30 @@ impl Context<'_> {
         Ok(table.into())
     }
 
+    /// Builds an index in bulk.
+    async fn load(&self, reader: &Reader, table: &Rc<Table>, index: &Index) -> Result<(), Failure> {
+        let (subject, start) = (
+            (&self.run.catalog, table, index),
+            KeySpan::table(table.id).start,
+        );
+        let mut entries = Entries::new(&self.executor.catalogs, subject, reader, start);
+        loop {
+            let waves = entries.next().await?;
+            if waves.is_empty() {
+                return Ok(());
+            }
+            for wave in waves {
+                resources::room::check_growth(self.executor.placement.room())?;
+                let mut txn = self.txn().await;
+                let txn = txn.live_mut()?;
+                let since = txn.id().start();
+                for left in txn.load(&wave, since).await?.chunks(LOTS_INSERTED_AT_ONCE) {
+                    insert_left(txn, table, index, left).await?;
+                }
+            }
+        }
+    }
+
     /// Passes over the rows whose errors it `excuses`, and returns the last of those errors.
     async fn build(
         &self,
@@ -267,6 +292,23 @@ impl Context<'_> {
         }
         Ok(())
     }
+}
+
+/// Inserts the entries that a load has left, unless they are there.
+async fn insert_left(
+    txn: &mut Transaction,
+    table: &Table,
+    index: &Index,
+    left: &[Lot],
+) -> Result<(), Failure> {
+    let each = || left.iter().flat_map(Lot::each);
+    let changes = each().map(|(key, row)| (key, Change::InsertOrFind(row, None)));
+    for ((_, row), found) in each().zip(txn.write(changes.collect()).await?) {
+        if found.row().is_some_and(|other| *other != row) {
+            return Err(duplicate_in(table, index, &types::row::decode(&row)?).into());
+        }
+    }
+    Ok(())
 }
 
 fn table_in(catalog: &Catalog, oid: Oid) -> &Rc<Table> {

@@ -17,6 +17,7 @@ use crate::mvcc::versions::{RowWrite, Version};
 #[derive(Default)]
 pub struct UnderWay {
     pub(super) spilling: RefCell<HashSet<TxnId>>,
+    pub(super) loads: super::load::Loads,
     pub(super) undoing: RefCell<HashSet<TxnId>>,
 }
 
@@ -227,8 +228,12 @@ impl Leader {
         });
     }
 
-    /// The transaction, other than `writer`, that has spilled this row and so still holds it.
+    /// The transaction, other than `writer`, that has spilled this row or is loading it, and so holds it.
     pub fn spiller(&self, key: &Key, writer: TxnId) -> Option<TxnId> {
+        (self.spiller_in_store(key, writer)).or_else(|| self.under_way.loads.holder(key, writer))
+    }
+
+    fn spiller_in_store(&self, key: &Key, writer: TxnId) -> Option<TxnId> {
         let spills = self.spills.borrow();
         let mut others = spills.open().filter(|txn| *txn != writer);
         if !others.any(|txn| spills.may_have(txn, key))

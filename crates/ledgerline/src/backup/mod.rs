@@ -6,9 +6,13 @@ mod location;
 
 use std::cell::Cell;
 use std::io::{self, Write};
+use std::path::{Path, PathBuf};
 
-use backup::{Contents, Job, Manifest, Progress, parse_moment, shown};
-use base::Timestamp;
+use anyhow::Context;
+use backup::{
+    Contents, Encrypted, Job, Manifest, Progress, Repository, SecretKey, parse_moment, shown,
+};
+use base::{Host, Timestamp};
 use bytesize::ByteSize;
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 
@@ -37,24 +41,88 @@ pub struct BackupArgs {
     /// End a following backup for good, so that the cluster keeps no more history for it
     #[arg(long, group = "task")]
     release: bool,
+    #[command(flatten)]
+    encryption: Encryption,
+    /// Have the key in this file open the backup, in place of that of --key-file. This needs no cluster
+    #[arg(long, value_name = "FILE", group = "task", requires = "key_file")]
+    rekey: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+struct Encryption {
+    // It keeps the rows from whoever can read the backup's place. It is unset because a backup whose key
+    // is lost cannot be restored. Set it wherever others can read that place. See journal/go-live.md.
+    /// A file with the key that encrypts the backup, such as `openssl rand -hex 32` prints
+    #[arg(long, value_name = "FILE", env = "LEDGERLINE_BACKUP_KEY_FILE")]
+    key_file: Option<PathBuf>,
+}
+
+/// Where a backup is, and the operator's key if it is encrypted.
+struct Place {
+    location: Location,
+    key: Option<SecretKey>,
+    /// Whether the command may begin a backup there.
+    may_be_new: bool,
+}
+
+impl Place {
+    fn existing(location: Location, encryption: &Encryption) -> anyhow::Result<Self> {
+        let key = encryption.key_file.as_deref().map(read_key).transpose()?;
+        Ok(Self {
+            location,
+            key,
+            may_be_new: false,
+        })
+    }
+
+    fn or_new(self) -> Self {
+        Self {
+            may_be_new: true,
+            ..self
+        }
+    }
+
+    async fn with_repository<T>(
+        self,
+        host: &Host,
+        work: impl AsyncFnOnce(&dyn Repository) -> Result<T, backup::Error>,
+    ) -> anyhow::Result<T> {
+        if self.may_be_new {
+            self.location.create()?;
+        }
+        let store = &*self.location.open().await?;
+        Ok(match self.key {
+            None => work(store).await?,
+            Some(key) if self.may_be_new => {
+                work(&Encrypted::create(host, store, key).await?).await?
+            }
+            Some(key) => work(&Encrypted::open(host, store, key).await?).await?,
+        })
+    }
+}
+
+fn read_key(path: &Path) -> anyhow::Result<SecretKey> {
+    let text = tls::files::read_secret(path)?;
+    text.parse()
+        .with_context(|| format!("cannot use {}", path.display()))
 }
 
 pub fn back_up(args: BackupArgs) -> anyhow::Result<()> {
-    let BackupArgs { target, to, .. } = args;
-    if args.check {
-        check(to)
+    let (target, place) = (args.target, Place::existing(args.to, &args.encryption)?);
+    if let Some(new_key_file) = args.rekey {
+        rekey(place, read_key(&new_key_file)?)
+    } else if args.check {
+        check(place)
     } else if args.follow {
-        match with_job(target, to, Location::create, async |job| job.follow().await)? {}
+        match with_job(target, place.or_new(), async |job| job.follow().await)? {}
     } else if args.release {
-        let manifest = with_job(target, to, |_| Ok(()), async |job| job.release().await)?;
+        let manifest = with_job(target, place, async |job| job.release().await)?;
         say(format_args!(
             "released the backup, which ends at {}",
             shown(manifest.through)
         ))
     } else {
-        let manifest = with_job(target, to, Location::create, async |job| {
-            job.back_up().await
-        })?;
+        let manifest = with_job(target, place.or_new(), async |job| job.back_up().await)?;
         let (size, moment) = (ByteSize(manifest.size_bytes), shown(manifest.snapshot));
         say(format_args!(
             "backed up the cluster as of {moment}: it takes {size}"
@@ -62,15 +130,24 @@ pub fn back_up(args: BackupArgs) -> anyhow::Result<()> {
     }
 }
 
-fn check(location: Location) -> anyhow::Result<()> {
+fn rekey(place: Place, new: SecretKey) -> anyhow::Result<()> {
+    let old = place.key.expect("--rekey requires --key-file");
+    host::run(None, async move |host| {
+        anyhow::Ok(backup::rekey(&host, &*place.location.open().await?, old, new).await?)
+    })??;
+    say("the new key now opens the backup")
+}
+
+fn check(place: Place) -> anyhow::Result<()> {
     say(host::run(None, async move |host| {
-        let store = location.open().await?;
+        let read =
+            async |it: &dyn Repository| backup::check(&host, it, None, &progress_bar()).await;
         let Contents {
             manifest,
             rows,
             changes,
             ..
-        } = backup::check(&host, &*store, None, &progress_bar()).await?;
+        } = place.with_repository(&host, read).await?;
         let Manifest {
             cluster,
             snapshot,
@@ -102,41 +179,37 @@ pub struct RestoreArgs {
     /// [default: the last moment that the backup covers]
     #[arg(long, value_name = "TIME", value_parser = parse_moment)]
     as_of: Option<Timestamp>,
+    #[command(flatten)]
+    encryption: Encryption,
 }
 
-pub fn restore(
-    RestoreArgs {
-        target,
-        from,
-        as_of,
-    }: RestoreArgs,
-) -> anyhow::Result<()> {
-    let moment = with_job(
-        target,
-        from,
-        |_| Ok(()),
-        async move |job| Ok(job.restore(as_of).await?.moment),
-    )?;
+pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
+    let (place, as_of) = (Place::existing(args.from, &args.encryption)?, args.as_of);
+    let moment = with_job(args.target, place, async move |job| {
+        Ok(job.restore(as_of).await?.moment)
+    })?;
     say(format_args!("restored the cluster as of {}", shown(moment)))
 }
 
-/// The location is `prepared` only once the cluster has been reached.
+/// The place is touched only once the cluster has been reached.
 fn with_job<T: Send + 'static>(
     target: Target,
-    location: Location,
-    prepare: fn(&Location) -> anyhow::Result<()>,
+    place: Place,
     work: impl AsyncFnOnce(Job<'_>) -> Result<T, backup::Error> + Send + 'static,
 ) -> anyhow::Result<T> {
     target.ask(async move |admin| {
         let cluster = &admin.access().await?;
-        prepare(&location)?;
-        let job = Job {
-            cluster,
-            repository: &*location.open().await?,
-            settings: &backup::Settings::default(),
-            report: &progress_bar(),
+        let run = async |repository: &dyn Repository| {
+            let (settings, report) = (&backup::Settings::default(), &progress_bar());
+            work(Job {
+                cluster,
+                repository,
+                settings,
+                report,
+            })
+            .await
         };
-        Ok(work(job).await?)
+        place.with_repository(&cluster.host, run).await
     })
 }
 

@@ -22,6 +22,18 @@ pub enum Error {
     },
     #[error("the backup was made by a later release\nhint: use that release, for the cluster too")]
     LaterRelease,
+    #[error("the backup is encrypted\nhint: give its key with --key-file")]
+    KeyNeeded,
+    #[error("the backup there is not encrypted\nhint: leave out --key-file, or name another place")]
+    NotEncrypted,
+    #[error("that key does not open the backup\nhint: after --rekey, only the new key does")]
+    WrongKey,
+    #[error("a key must be 64 hexadecimal digits\nhint: make one with: openssl rand -hex 32")]
+    MalformedKey,
+    #[error(
+        "the store did not replace the backup's key\nhint: see that no other --rekey is running, and run this again"
+    )]
+    KeyNotReplaced,
     #[error(
         "there is a backup there already\n\
          hint: name another place, or use --follow to go on with a backup that was following"

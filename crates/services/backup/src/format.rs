@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! manifest              the one file that is ever replaced; it lists the runs
+//! key                   only in an encrypted backup: see `encryption`
 //! RUN/NUMBER            a chunk. The first run is the snapshot, and each later one is a follower's life
 //!
 //! a file                magic | format | payload | checksum of all that, and of the file's name
@@ -18,10 +19,12 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 pub const MANIFEST: &str = "manifest";
 const MAGIC: &[u8] = b"ledgerline backup\n";
 const FORMAT: u8 = 1;
+/// The payload is a whole file of [`FORMAT`], encrypted.
+pub const ENCRYPTED_FORMAT: u8 = 2;
 /// LZ4 shrinks nothing by more than this.
 const MAX_COMPRESSION: usize = 255;
 
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Damage {
     #[error("is missing")]
     Missing,
@@ -31,6 +34,10 @@ pub enum Damage {
     Malformed,
     #[error("is of format {0}, which only a later release can read")]
     Format(u8),
+    #[error("is encrypted")]
+    Encrypted,
+    #[error("was not written with this backup's key")]
+    Forged,
 }
 
 impl From<Malformed> for Damage {
@@ -172,8 +179,12 @@ impl Chunk {
 }
 
 pub fn wrap(name: &str, payload: &[u8]) -> Bytes {
+    wrap_as(FORMAT, name, payload)
+}
+
+pub fn wrap_as(format: u8, name: &str, payload: &[u8]) -> Bytes {
     let mut file = Vec::with_capacity(MAGIC.len() + 1 + payload.len() + size_of::<u128>());
-    [MAGIC, &[FORMAT], payload]
+    [MAGIC, &[format], payload]
         .iter()
         .for_each(|it| file.extend_from_slice(it));
     file.extend(checksum(name, &file));
@@ -181,12 +192,23 @@ pub fn wrap(name: &str, payload: &[u8]) -> Bytes {
 }
 
 fn unwrap<'a>(name: &str, file: &'a [u8]) -> Result<&'a [u8], Damage> {
+    unwrap_as(FORMAT, name, file)
+}
+
+/// Whether `file` is sound, and not encrypted.
+pub fn is_plain(name: &str, file: &[u8]) -> bool {
+    unwrap(name, file).is_ok()
+}
+
+pub fn unwrap_as<'a>(format: u8, name: &str, file: &'a [u8]) -> Result<&'a [u8], Damage> {
     let (checked, sum) = file.split_last_chunk().ok_or(Damage::Checksum)?;
     if *sum != checksum(name, checked) {
         return Err(Damage::Checksum);
     }
     match checked.strip_prefix(MAGIC).ok_or(Damage::Malformed)? {
-        [FORMAT, payload @ ..] => Ok(payload),
+        [found, payload @ ..] if *found == format => Ok(payload),
+        [ENCRYPTED_FORMAT, ..] => Err(Damage::Encrypted),
+        [FORMAT, ..] => Err(Damage::Forged),
         [other, ..] => Err(Damage::Format(*other)),
         [] => Err(Damage::Malformed),
     }
@@ -230,8 +252,11 @@ mod tests {
 
     #[test]
     fn a_later_format_is_named_as_such() {
-        let mut file = [MAGIC, &[FORMAT + 1]].concat();
+        let mut file = [MAGIC, &[ENCRYPTED_FORMAT + 1]].concat();
         file.extend(checksum(MANIFEST, &file));
-        assert_eq!(Manifest::decode(&file), Err(Damage::Format(FORMAT + 1)));
+        assert_eq!(
+            Manifest::decode(&file),
+            Err(Damage::Format(ENCRYPTED_FORMAT + 1))
+        );
     }
 }

@@ -24,6 +24,7 @@
 //! This crate knows nothing of real files, of S3 or of terminals.
 
 mod check;
+mod encryption;
 mod error;
 mod export;
 mod follow;
@@ -43,6 +44,7 @@ use base::Timestamp;
 use node::Access;
 
 pub use self::check::{Contents, check};
+pub use self::encryption::{Encrypted, SecretKey, rekey};
 pub use self::error::Error;
 pub use self::format::{Damage, MANIFEST, Manifest};
 pub use self::moment::{parse_moment, shown};

@@ -88,7 +88,7 @@ pub async fn replace_manifest(
 
 /// `None` until a snapshot has been finished there.
 pub async fn read_manifest(repository: &dyn Repository) -> Result<Option<Manifest>, Error> {
-    let file = repository.get(MANIFEST).await?;
+    let file = fetch(repository, MANIFEST).await?;
     let manifest = file.map(|it| Manifest::decode(&it)).transpose();
     manifest.map_err(|damage| damage.in_file(MANIFEST))
 }
@@ -103,7 +103,7 @@ pub fn read_chunks<T: Send + 'static>(
     let read = move |name: String| {
         let digest = digest.clone();
         async move {
-            let file = repository.get(&name).await?;
+            let file = fetch(repository, &name).await?;
             let file = file.ok_or_else(|| Damage::Missing.in_file(&name))?;
             let work = move || {
                 Chunk::decode(&name, &file)
@@ -116,10 +116,20 @@ pub fn read_chunks<T: Send + 'static>(
     stream::iter(files).map(read).buffered(READ_AHEAD)
 }
 
+/// An encrypted repository finds damage itself, and reports it as the cause of an I/O error.
+async fn fetch(repository: &dyn Repository, name: &str) -> Result<Option<Bytes>, Error> {
+    let explain = |error: io::Error| match error.downcast::<Damage>() {
+        Ok(damage) => damage.in_file(name),
+        Err(error) => error.into(),
+    };
+    repository.get(name).await.map_err(explain)
+}
+
 impl Damage {
-    fn in_file(self, name: &str) -> Error {
+    pub(crate) fn in_file(self, name: &str) -> Error {
         match self {
             Self::Format(_) => Error::LaterRelease,
+            Self::Encrypted => Error::KeyNeeded,
             damage => Error::Damaged {
                 file: name.to_owned(),
                 damage,

@@ -74,3 +74,21 @@ groups:
         for: 0s
         labels: {severity: ticket}
         annotations: {summary: "Clients have been given {{ $labels.sqlstate }}"}
+
+      - alert: LedgerlineBackupOld
+        expr: max(ledgerline_backup_age_seconds) > 26 * 3600 or absent(ledgerline_backup_age_seconds)
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "No backup covers any of the last 26 hours"}
+
+      - alert: LedgerlineBackupStopped
+        expr: max by (backup) (ledgerline_continuous_backup_lag_seconds) > 300
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The continuous {{ $labels.backup }} is over five minutes behind"}
+
+      - alert: LedgerlineFeedBehind
+        expr: max by (slot) (ledgerline_feed_lag_seconds) > 600
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "The change feed {{ $labels.slot }} is over ten minutes behind"}

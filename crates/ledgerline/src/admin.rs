@@ -9,7 +9,7 @@ use tls::{Credentials, OperatorFolder};
 use crate::credentials::FolderArgs;
 use crate::output::say;
 use crate::status::Detail;
-use crate::{address, status};
+use crate::{address, lags, status};
 
 /// Which cluster a command is for.
 #[derive(clap::Args)]
@@ -87,10 +87,18 @@ pub struct StatusArgs {
 }
 
 pub fn status(args: StatusArgs) -> anyhow::Result<()> {
-    let status = args.target.ask(async |admin| Ok(admin.status().await?))?;
+    let (status, lags) = args.target.ask(async |admin| {
+        let status = admin.status().await?;
+        let lags = match status.health().is_available() {
+            true => lags::read(&admin).await,
+            false => None,
+        };
+        Ok((status, lags))
+    })?;
     if args.json {
         let mut document = serde_json::to_value(&status)?;
         document["health"] = serde_json::to_value(status.health())?;
+        document["lags"] = lags.as_ref().map(lags::to_json).into();
         return say(format_args!("{document:#}"));
     }
     let detail = if args.all {
@@ -99,6 +107,9 @@ pub fn status(args: StatusArgs) -> anyhow::Result<()> {
         Detail::Brief
     };
     say(status::render(&status, detail))?;
+    if status.health().is_available() {
+        say(format_args!("\n{}", lags::render(lags.as_ref())))?;
+    }
     anyhow::ensure!(
         status.health() != node::Health::Unavailable,
         "the cluster is unavailable"

@@ -14,6 +14,8 @@ eventually finds 'sum(up) == 8 and sum(ledgerline_ready) == 8'
 on ledgerline sql -c 'SELECT 1'
 eventually finds 'sum(ledgerline_transactions_total{outcome="commit"}) > 0'
 eventually finds 'histogram_quantile(0.5, sum by (le) (ledgerline_statement_duration_seconds_bucket)) > 0'
-# An alert on a metric that does not exist would never fire.
-grep --no-filename --only-matching 'ledgerline_[a-z_]*' alerts.yml "$ROOT/docs/operating/monitor.md" | sort -u >names
+# An alert on a metric that does not exist would never fire. Those of backups and feeds exist only beside one,
+# and the Rust tests look for them.
+grep --no-filename --only-matching 'ledgerline_[a-z_]*' alerts.yml "$ROOT/docs/operating/monitor.md" |
+  grep --invert-match --extended-regexp 'backup|feed' | sort -u >names
 while read -r metric; do eventually finds "$metric"; done <names

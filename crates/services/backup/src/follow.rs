@@ -23,6 +23,8 @@ use crate::{Error, Job, Manifest, Progress, Settings, read_manifest};
 
 /// A follower says so once it has got no further for this long, and again whenever that time has doubled.
 const FIRST_STALL: Duration = Duration::from_secs(10);
+/// A follower tells the cluster how far it has got whenever that is this much further.
+const NOTE_EVERY: Duration = Duration::from_secs(5);
 
 impl Job<'_> {
     /// Goes on with the backup that is there, or else begins one.
@@ -113,6 +115,7 @@ impl Job<'_> {
             writer: Writer::new(*self),
             stopgap: Some(txn),
             generation: Generation::default(),
+            noted: manifest.through,
             quiet_since: (manifest.through > manifest.snapshot).then_some(manifest.through),
             manifest,
         };
@@ -135,6 +138,8 @@ struct Follower<'a> {
     quiet_since: Option<Timestamp>,
     /// The latest in which no recovery is known to have discarded any moment that the backup has yet to cover.
     generation: Generation,
+    /// The last moment that the cluster has been told is backed up.
+    noted: Timestamp,
 }
 
 impl Follower<'_> {
@@ -159,6 +164,10 @@ impl Follower<'_> {
         }
         let held = self.job.advance_hold(&self.manifest, through).await?;
         self.publish(through).await?;
+        if through >= self.noted + NOTE_EVERY {
+            self.job.note_published(&self.manifest).await;
+            self.noted = through;
+        }
         self.stopgap.take_if(|_| held <= through);
         (self.job.report)(match self.stopgap {
             Some(_) => Progress::CatchingUp(through),

@@ -5,12 +5,13 @@
 
 use std::time::Duration;
 
-use base::{Timestamp, codec};
-use changes::{Hold, Holds};
+use base::{ClusterVersion, Timestamp, codec};
+use changes::{BACKUP_PREFIX, Hold, Holds};
 
 use crate::{Error, Job, Manifest};
 
-const PREFIX: &str = "backup:";
+/// A backup is sound without its note, so it does not wait long for the cluster to take that.
+const NOTE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A hold that is abandoned lapses much sooner. After this long it also gives up its place in the list.
 const LIFE: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
@@ -66,10 +67,23 @@ impl Job<'_> {
             .map(drop)
     }
 
+    /// Tells the cluster how far a manifest reaches, once that has been written. If this fails, the cluster
+    /// only takes its last backup for older than it is.
+    pub(crate) async fn note_published(&self, manifest: &Manifest) {
+        if manifest.cluster_version >= ClusterVersion::V8 {
+            let note = async || {
+                Ok(changes::note_backup(&self.cluster.coordinator, manifest.through).await?)
+            };
+            let _errs_on_the_safe_side = (self.cluster.host)
+                .timeout(NOTE_TIMEOUT, self.transact(note))
+                .await;
+        }
+    }
+
     /// Whether anything but a backup reads the cluster's changes.
     pub(crate) async fn has_feeds(&self) -> Result<bool, Error> {
         let holds = self.holds().list().await?;
-        Ok(holds.iter().any(|it| !it.name.starts_with(PREFIX)))
+        Ok(holds.iter().any(|it| !it.name.starts_with(BACKUP_PREFIX)))
     }
 
     fn holds(&self) -> Holds {
@@ -78,7 +92,7 @@ impl Job<'_> {
 }
 
 fn name_of(manifest: &Manifest) -> String {
-    format!("{PREFIX}{:016x}", manifest.rows.name)
+    format!("{BACKUP_PREFIX}{:016x}", manifest.rows.name)
 }
 
 fn renew(hold: &mut Hold, now: Timestamp, reach: Timestamp) {

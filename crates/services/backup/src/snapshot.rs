@@ -93,7 +93,9 @@ impl Job<'_> {
         self.insist(begin).await?;
         let was_vacant =
             replace_manifest(&self.cluster.host, self.repository, None, &manifest).await?;
-        was_vacant.then_some(manifest).ok_or(Error::Occupied)
+        was_vacant.then_some(()).ok_or(Error::Occupied)?;
+        self.note_published(&manifest).await;
+        Ok(manifest)
     }
 
     async fn check_vacant(&self) -> Result<(), Error> {

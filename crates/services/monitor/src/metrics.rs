@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use changes::Lags;
 use node::{CarriedStatistics, ClusterStatus, Node, NodeState, Role};
 use placement::{Headroom, Health, Report};
 use prometheus_client::collector::Collector;
@@ -17,6 +18,8 @@ use tls::Expiry;
 use crate::Monitor;
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// A scrape leaves out the backups and feeds if their shard takes longer than this to answer.
+const LAG_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 struct Readings {
@@ -31,6 +34,8 @@ struct Readings {
     report: Option<Report>,
     /// A coordinator's.
     load: Option<Load>,
+    /// A coordinator's.
+    lags: Option<Lags>,
     /// An oracle's.
     cluster: Option<ClusterStatus>,
     /// An oracle's.
@@ -66,12 +71,22 @@ impl Monitor {
             expiries: self.setup.expiries(),
             report,
             load: load.flatten(),
+            lags: self.lags().await,
             carried: carried.ok().flatten(),
             cluster: cluster.as_deref().cloned(),
         }));
         let mut page = String::new();
         text::encode(&mut page, &registry).expect("a string has room");
         page
+    }
+
+    async fn lags(&self) -> Option<Lags> {
+        let question = async |node: Node| Lags::read(node.sql()?.coordinator()).await.ok();
+        self.host
+            .timeout(LAG_TIMEOUT, self.node.ask(question))
+            .await
+            .ok()?
+            .ok()?
     }
 }
 
@@ -86,6 +101,7 @@ impl Collector for Readings {
             .iter()
             .try_for_each(|it| of_store(it, page))?;
         self.load.iter().try_for_each(|it| of_load(it, page))?;
+        self.lags.iter().try_for_each(|it| of_lags(it, page))?;
         self.carried
             .iter()
             .try_for_each(|it| of_carried(it, page))?;
@@ -182,6 +198,30 @@ fn of_carried(carried: &CarriedStatistics, page: &mut Page) -> fmt::Result {
         "ledgerline_oracle_declined_commits",
         "Commits whose rows it would not carry, and which then took two phases",
         declined.map(|(reason, count)| ([("reason", reason.into())], count as f64)),
+    )
+}
+
+fn of_lags(lags: &Lags, page: &mut Page) -> fmt::Result {
+    let by = |label, lags: &[(String, Duration)]| {
+        Vec::from_iter(
+            lags.iter()
+                .map(|(name, lag)| ([(label, name.clone())], lag.as_secs_f64())),
+        )
+    };
+    page.gauge(
+        "ledgerline_backup_age_seconds",
+        "Age of the latest moment that any backup covers",
+        lags.backup_age.map(|it| it.as_secs_f64()),
+    )?;
+    page.gauges(
+        "ledgerline_continuous_backup_lag_seconds",
+        "How far each continuous backup is behind, until it is released",
+        by("backup", &lags.following_backups),
+    )?;
+    page.gauges(
+        "ledgerline_feed_lag_seconds",
+        "Age of the position that each replication slot's consumer has confirmed",
+        by("slot", &lags.feeds),
     )
 }
 

@@ -119,6 +119,10 @@ impl Service {
         self.engine.recorder()
     }
 
+    pub fn coordinator(&self) -> &coordinator::Coordinator {
+        self.engine.coordinator()
+    }
+
     pub fn is_draining(&self) -> bool {
         self.seats.is_draining.load(Ordering::SeqCst)
     }

@@ -140,7 +140,7 @@ impl Holds {
     }
 }
 
-async fn read(txn: &Transaction) -> Result<Vec<Hold>, TxnError> {
+pub(crate) async fn read(txn: &Transaction) -> Result<Vec<Hold>, TxnError> {
     let row = txn.get(&[Hold::key()]).await?.pop().flatten();
     let mut holds = row.map_or(Ok(Vec::new()), |it| Hold::decode(&it))?;
     holds.retain(|it| !it.has_expired(txn.snapshot()));

@@ -13,8 +13,10 @@
 //! Sequences move outside transactions, and have no place in that order. This crate knows nothing of SQL.
 
 mod holds;
+mod lag;
 mod stream;
 
 pub use holds::{Holds, MAX_HOLDS, Vacancy};
+pub use lag::{BACKUP_PREFIX, Lags, note_backup};
 pub use protocol::gc::NamedHold as Hold;
 pub use stream::{Batch, Change, Filter, Stream, StreamError};

@@ -136,6 +136,14 @@ impl Engine {
         Ok(catalog.cluster().role_named(name).cloned())
     }
 
+    /// The names of a role and of all the roles that it belongs to, however indirectly.
+    pub async fn groups_of(&self, name: &str) -> Result<Vec<String>, types::SqlError> {
+        let catalog = self.executor.catalogs.for_login().await?;
+        let role = catalog.cluster().role_named(name);
+        let groups = role.into_iter().flat_map(|it| catalog.memberships(it.oid));
+        Ok(groups.map(|it| catalog.cluster().role_name(it)).collect())
+    }
+
     pub async fn begin(&self) -> Result<Transaction, Failure> {
         Ok(self.executor.coordinator.begin().await?)
     }
@@ -152,7 +160,7 @@ impl Engine {
         &self.executor().host
     }
 
-    pub(crate) fn coordinator(&self) -> &Coordinator {
+    pub fn coordinator(&self) -> &Coordinator {
         &self.executor.coordinator
     }
 }

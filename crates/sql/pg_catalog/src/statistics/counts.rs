@@ -18,7 +18,10 @@ const TABLES: Definition = relation! {
     n_tup_ins int8 = it.inserted,
     n_tup_upd int8 = it.updated,
     n_tup_del int8 = it.deleted,
-    n_tup_hot_upd int8, n_live_tup int8, n_dead_tup int8,
+    n_tup_hot_upd int8,
+    // The engine fills this in for a table that has rows, if the statement reads it.
+    n_live_tup int8 = 0,
+    n_dead_tup int8,
     n_mod_since_analyze int8, n_ins_since_vacuum int8, last_vacuum timestamptz,
     last_autovacuum timestamptz, last_analyze timestamptz, last_autoanalyze timestamptz,
     vacuum_count int8, autovacuum_count int8, analyze_count int8, autoanalyze_count int8,

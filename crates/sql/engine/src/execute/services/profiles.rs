@@ -15,10 +15,25 @@ const TABLES_AT_ONCE: usize = 8;
 const MIN_SHOWN_ROWS: f64 = 50.0;
 
 impl Context<'_> {
+    /// Visits those of `tables` that have statistics to show.
     pub(super) async fn each_profile(
         &self,
         tables: &[Rc<Table>],
         mut visit: impl FnMut(&Rc<Table>, &Profile),
+    ) {
+        self.each_sample(tables, |table, profile, is_shown| {
+            if is_shown {
+                visit(table, profile);
+            }
+        })
+        .await;
+    }
+
+    /// Visits those of `tables` that have rows, and says whether each has statistics to show.
+    async fn each_sample(
+        &self,
+        tables: &[Rc<Table>],
+        mut visit: impl FnMut(&Rc<Table>, &Profile, bool),
     ) {
         // One request to each shard tells which tables have any rows.
         let sizes = self.sizes().await;
@@ -28,29 +43,29 @@ impl Context<'_> {
             for (store, found) in self.executor.statistics.of(&stores).await {
                 let is_shown = found.is_analyzed || found.profile.rows > MIN_SHOWN_ROWS;
                 some.iter()
-                    .filter(|it| is_shown && it.id == store)
-                    .for_each(|it| visit(it, &found.profile));
+                    .filter(|it| it.id == store)
+                    .for_each(|it| visit(it, &found.profile, is_shown));
             }
         }
     }
 
-    /// Fills in `reltuples`, if `rows` are these `columns` of the `found` rows of `pg_class`.
+    /// Fills in `reltuples` or `n_live_tup`, if `rows` are these `columns` of the `found` rows of a
+    /// relation that has either. No other statement pays for sampling the tables.
     pub(in crate::execute) async fn count_tuples(
         &self,
         (relation, columns): (Relation, &[usize]),
         found: &[&Row],
         rows: &mut [Row],
     ) {
-        let is_count = |column: &usize| {
-            relation
-                .columns()
-                .nth(*column)
-                .is_some_and(|it| it.0 == "reltuples")
+        let count_column = match relation.name() {
+            "pg_class" => "reltuples",
+            "pg_stat_user_tables" | "pg_stat_all_tables" => "n_live_tup",
+            _ => return,
         };
-        let Some(place) = (relation.name() == "pg_class")
-            .then(|| columns.iter().position(is_count))
-            .flatten()
-        else {
+        let is_count = |column: &usize| {
+            (relation.columns().nth(*column)).is_some_and(|it| it.0 == count_column)
+        };
+        let Some(place) = columns.iter().position(is_count) else {
             return;
         };
         let oid = |row: &Row| Oid(row[0].as_integer().unwrap_or(0) as u32);
@@ -60,13 +75,17 @@ impl Context<'_> {
                 .filter_map(|it| self.run.catalog.table(oid(it)).cloned()),
         );
         let mut counts = HashMap::default();
-        self.each_profile(&tables, |table, it| {
-            counts.extend([(table.oid, it.rows as f32)])
+        self.each_sample(&tables, |table, profile, is_shown| {
+            let count = match count_column {
+                "reltuples" => is_shown.then(|| Value::Real(Float((profile.rows as f32).into()))),
+                _ => Some(Value::Integer(profile.rows.round() as i64)),
+            };
+            counts.extend(count.map(|it| (table.oid, it)));
         })
         .await;
         for (whole, row) in found.iter().zip(rows) {
-            if let Some(&count) = counts.get(&oid(whole)) {
-                row[place] = Value::Real(Float(count.into()));
+            if let Some(count) = counts.get(&oid(whole)) {
+                row[place] = count.clone();
             }
         }
     }

@@ -13,7 +13,7 @@ use node::{Config, Node, Role};
 use tls::enrolment::{Applicant, Standing};
 use tls::{Credentials, NODE_LIFETIME, Token, files};
 
-use crate::{address, credentials, period};
+use crate::{address, credentials, hba_file, period};
 
 /// Read outside of clap, which would show its value in `--help`.
 const TOKEN_VARIABLE: &str = "LEDGERLINE_TOKEN";
@@ -36,6 +36,16 @@ pub struct Args {
         value_delimiter = ','
     )]
     host_names: Vec<String>,
+    // It confines roles to addresses, and lets clients log in by certificate. It is unset because only
+    // the operator knows the network. Set it wherever a password alone is not enough. See journal/go-live.md.
+    /// For coordinators: who may log in, from where and how, written as PostgreSQL's pg_hba.conf [default: anybody with a password]
+    #[arg(
+        long,
+        value_name = "FILE",
+        env = "LEDGERLINE_HBA_FILE",
+        conflicts_with = "insecure"
+    )]
+    hba_file: Option<PathBuf>,
     /// For oracles: how long the certificates that they issue last [default: 90 days]
     #[arg(long, value_name = "TIME", env = "LEDGERLINE_CERTIFICATE_LIFETIME", value_parser = period::parse)]
     certificate_lifetime: Option<Duration>,
@@ -80,11 +90,15 @@ impl Args {
         if applicant.has_authority() && standing != Standing::Foreign {
             applicant.help_itself(&applicant.folder, lifetime)?;
         }
-        Ok(Some(Enrolled {
+        let enrolled = Enrolled {
             credentials: Credentials::of_node(&applicant.folder, lifetime)?,
             applicant,
             authenticator: OnceLock::new(),
-        }))
+        };
+        if let (Some(path), Role::Coordinator) = (&self.hba_file, config.role) {
+            hba_file::follow(path.clone(), enrolled.authenticator())?;
+        }
+        Ok(Some(enrolled))
     }
 
     /// The token with which to get a certificate, if the node needs one that no renewal gives.

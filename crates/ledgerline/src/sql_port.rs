@@ -42,6 +42,7 @@ pub struct Encrypted {
     stream: tls::Stream<net::TcpStream>,
     address: SocketAddr,
     end_point: Option<Arc<[u8]>>,
+    certified_name: Option<String>,
     headway: Headway,
     kind: ClientKind,
 }
@@ -113,6 +114,7 @@ async fn greet(
         _ => ClientKind::Sql,
     };
     Ok(Some(Encrypted {
+        certified_name: stream.peer_name(),
         stream: stream.map_socket(TcpStream::into_std)?,
         address,
         end_point,
@@ -155,6 +157,7 @@ impl Client {
                     address: client.address,
                     source: ticket.source(),
                     end_point: client.end_point,
+                    certified_name: client.certified_name,
                     eviction: Box::pin(async move { ticket.revoked().await }),
                 };
                 let mut hang_up = None;

@@ -47,7 +47,11 @@ impl TestCluster {
 
     /// The same, but open to bare sockets, and with these variables in each node's environment.
     pub async fn start_insecure(variables: &[(&str, &str)]) -> Self {
-        let mut cluster = Self::plan_with(3, Security::Off).await;
+        Self::start_with(Security::Off, variables).await
+    }
+
+    pub async fn start_with(security: Security, variables: &[(&str, &str)]) -> Self {
+        let mut cluster = Self::plan_with(3, security).await;
         for (variable, value) in variables {
             cluster.cluster.set_default(variable, value);
         }

@@ -113,6 +113,15 @@ pub struct SqlServer {
     pub end_point: Option<Arc<[u8]>>,
 }
 
+/// What an operator has added for a coordinator's SQL clients.
+#[derive(Clone, Default)]
+pub(crate) struct ForSql {
+    /// What they are shown, if not the node's own certificate.
+    pub identity: Option<Identity>,
+    /// Checks their own certificates. Without it, they are asked for none.
+    pub verifier: Option<Arc<dyn ClientCertVerifier>>,
+}
+
 /// Every configuration that follows from one set of certificates.
 pub(crate) struct Configs {
     pub answering: Arc<ServerConfig>,
@@ -121,8 +130,7 @@ pub(crate) struct Configs {
     pub sql: SqlServer,
     /// It shows what `sql` does.
     pub https: Arc<ServerConfig>,
-    /// What `sql` shows, if that is not the node's own.
-    pub for_sql: Option<Identity>,
+    pub for_sql: ForSql,
     pub expiries: Vec<Expiry>,
 }
 
@@ -130,20 +138,25 @@ impl Configs {
     pub fn new(
         roots: &[CertificateDer<'static>],
         own: &Identity,
-        for_sql: Option<Identity>,
+        for_sql: ForSql,
     ) -> Result<Self, rustls::Error> {
         let (expiries, shown) = (
-            expiries(roots, own, for_sql.as_ref()),
-            for_sql.as_ref().unwrap_or(own),
+            expiries(roots, own, for_sql.identity.as_ref()),
+            for_sql.identity.as_ref().unwrap_or(own),
         );
         let roots = root_store(roots)?;
         let server = || ServerConfig::builder_with_provider(PROVIDER.clone());
         let answering = (server().with_protocol_versions(&[&TLS13])?)
             .with_client_cert_verifier(caller_verifier(roots.clone())?)
             .with_cert_resolver(own.resolver());
-        let sql = (server().with_safe_default_protocol_versions()?)
-            .with_no_client_auth()
-            .with_cert_resolver(shown.resolver());
+        let public = server().with_safe_default_protocol_versions()?;
+        let https = (public.clone().with_no_client_auth()).with_cert_resolver(shown.resolver());
+        let sql = match for_sql.verifier.clone() {
+            Some(verifier) => {
+                (public.with_client_cert_verifier(verifier)).with_cert_resolver(shown.resolver())
+            }
+            None => https.clone(),
+        };
         let mut calling = ClientConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
@@ -158,7 +171,7 @@ impl Configs {
                 config.alpn_protocols = vec![purpose.protocol().to_vec()];
                 Arc::new(config)
             }),
-            https: finish(sql.clone(), &[b"http/1.1"]),
+            https: finish(https, &[b"http/1.1"]),
             sql: SqlServer {
                 config: finish(sql, &[b"postgresql"]),
                 end_point: shown.claims.end_point.as_deref().map(Arc::from),

@@ -9,11 +9,13 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use rustls::pki_types::ServerName;
+use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
 use time::OffsetDateTime;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::certificate::Claims;
-use crate::config::{Configs, Identity};
+use crate::config::{Configs, ForSql, Identity, PROVIDER, root_store};
 use crate::expiry::moment;
 use crate::files::{self, Pair};
 use crate::session::Session;
@@ -55,7 +57,10 @@ impl Credentials {
             folder,
             files::NODE,
             Kind::Node,
-            read_identity_for_sql(folder)?,
+            ForSql {
+                identity: read_identity_for_sql(folder)?,
+                verifier: read_client_verifier(folder)?,
+            },
         )?;
         Ok(Self::new(Some(folder.to_owned()), issued_lifetime, configs))
     }
@@ -100,10 +105,9 @@ impl Credentials {
             return Ok(());
         };
         // An unfit certificate for SQL clients must not keep the node's own from being renewed.
-        let (for_sql, outcome) = match read_identity_for_sql(folder) {
-            Ok(for_sql) => (for_sql, Ok(())),
-            Err(error) => (lock(&self.0.configs).for_sql.clone(), Err(error)),
-        };
+        let mut for_sql = lock(&self.0.configs).for_sql.clone();
+        let outcome = (read_identity_for_sql(folder).map(|it| for_sql.identity = it))
+            .and(read_client_verifier(folder).map(|it| for_sql.verifier = it));
         let configs = load(folder, files::NODE, Kind::Node, for_sql)?;
         *lock(&self.0.configs) = Arc::new(configs);
         outcome
@@ -224,6 +228,11 @@ impl<S> Stream<S> {
         claims.is_some_and(|it| it.name == crate::token::LATECOMER)
     }
 
+    /// The common name in the peer's certificate, if it has shown one. The handshake has verified that.
+    pub fn peer_name(&self) -> Option<String> {
+        Some(Claims::of(self.peer_certificate()?)?.name)
+    }
+
     /// A hash of the peer's key, if the cluster has certified that.
     pub fn peer_key(&self) -> Option<u128> {
         Claims::of(self.peer_certificate()?)?.key_id()
@@ -258,7 +267,7 @@ pub(crate) fn load(
     folder: &Path,
     pair: Pair,
     kind: Kind,
-    for_sql: Option<Identity>,
+    for_sql: ForSql,
 ) -> Result<Configs, Error> {
     let roots = files::read_certificates(&folder.join(files::ROOTS))?;
     let (own, path) = (read_identity(folder, pair)?, folder.join(pair.certificate));
@@ -280,6 +289,29 @@ fn read_identity_for_sql(folder: &Path) -> Result<Option<Identity>, Error> {
     has_one
         .then(|| read_identity(folder, files::SQL))
         .transpose()
+}
+
+/// It lets in a client with no certificate, since only the rules for logins say who needs one.
+fn read_client_verifier(folder: &Path) -> Result<Option<Arc<dyn ClientCertVerifier>>, Error> {
+    let Some(roots) =
+        files::if_present(files::read_certificates(&folder.join(files::CLIENT_ROOTS)))?
+    else {
+        return Ok(None);
+    };
+    let path = folder.join(files::CLIENT_REVOCATIONS);
+    let revocations = files::if_present(files::read_revocations(&path))?;
+    let verifier =
+        WebPkiClientVerifier::builder_with_provider(root_store(&roots)?, PROVIDER.clone())
+            .with_crls(revocations.unwrap_or_default())
+            .allow_unknown_revocation_status()
+            .allow_unauthenticated()
+            .build();
+    verifier.map(Some).map_err(|_| {
+        Error::malformed(
+            &path,
+            "revocation lists of X.509 version 2, each with a number",
+        )
+    })
 }
 
 fn read_identity(folder: &Path, pair: Pair) -> Result<Identity, Error> {

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::{Mutex, PoisonError};
 
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKeyDer};
 
 use crate::Error;
 
@@ -20,6 +20,11 @@ pub const AUTHORITY: &str = "authority.pem";
 /// What SCRAM checks the superuser's first password against. Its second line is a random key,
 /// from which the salts of unknown roles are made.
 pub const VERIFIER: &str = "superuser.scram";
+
+/// The authorities whose certificates SQL clients may show. The cluster's own is not trusted for that.
+pub const CLIENT_ROOTS: &str = "client-ca.crt";
+/// Their lists of revoked certificates.
+pub const CLIENT_REVOCATIONS: &str = "client-ca.crl";
 
 /// A certificate's file, and its key's.
 #[derive(Clone, Copy)]
@@ -44,7 +49,15 @@ pub const ADMIN: Pair = Pair {
 };
 
 /// The files from which a node's connections are configured.
-pub const OF_A_NODE: [&str; 5] = [ROOTS, NODE.certificate, NODE.key, SQL.certificate, SQL.key];
+pub const OF_A_NODE: [&str; 7] = [
+    ROOTS,
+    NODE.certificate,
+    NODE.key,
+    SQL.certificate,
+    SQL.key,
+    CLIENT_ROOTS,
+    CLIENT_REVOCATIONS,
+];
 
 /// Creates a folder, and any that it lacks above it, for this user alone.
 pub fn create_private_folder(path: &Path) -> io::Result<()> {
@@ -97,10 +110,20 @@ pub(crate) fn if_present<T>(read: Result<T, Error>) -> Result<Option<T>, Error> 
 
 /// At least one certificate.
 pub(crate) fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
-    let certificates: Result<Vec<_>, _> =
-        CertificateDer::pem_slice_iter(read(path)?.as_bytes()).collect();
-    let certificates = certificates.ok().filter(|it| !it.is_empty());
-    certificates.ok_or_else(|| Error::malformed(path, "certificates in PEM"))
+    read_pem(path, "certificates in PEM")
+}
+
+/// At least one list.
+pub(crate) fn read_revocations(
+    path: &Path,
+) -> Result<Vec<CertificateRevocationListDer<'static>>, Error> {
+    read_pem(path, "revocation lists in PEM")
+}
+
+fn read_pem<T: PemObject>(path: &Path, expected: &'static str) -> Result<Vec<T>, Error> {
+    let items: Result<Vec<_>, _> = T::pem_slice_iter(read(path)?.as_bytes()).collect();
+    let items = items.ok().filter(|it| !it.is_empty());
+    items.ok_or_else(|| Error::malformed(path, expected))
 }
 
 pub(crate) fn read_key(path: &Path) -> Result<PrivateKeyDer<'static>, Error> {

@@ -135,7 +135,7 @@ impl OperatorFolder {
     pub fn credentials(&self) -> Result<Credentials, Error> {
         let folder = self.clone();
         let make = move || match folder.0.join(files::ADMIN.certificate).exists() {
-            true => credentials::load(&folder.0, files::ADMIN, Kind::Admin, None),
+            true => credentials::load(&folder.0, files::ADMIN, Kind::Admin, Default::default()),
             false => folder.certify_command(),
         };
         Credentials::renewed_by(Box::new(make))
@@ -153,7 +153,7 @@ impl OperatorFolder {
         let key = PrivatePkcs8KeyDer::from(key.serialize_der());
         let own = Identity::new(chain, key.into())?;
         let roots = files::read_certificates(&self.roots_path())?;
-        Ok(Configs::new(&roots, &own, None)?)
+        Ok(Configs::new(&roots, &own, Default::default())?)
     }
 
     fn authority(&self) -> Result<Authority, Error> {

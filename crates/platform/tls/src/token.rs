@@ -79,7 +79,7 @@ impl Token {
         let chain = vec![self.certificate.clone().into()];
         let key = PrivatePkcs8KeyDer::from(self.key.clone()).into();
         let identity = Identity::new(chain, key).map_err(|_| Error::MalformedToken)?;
-        let configs = Configs::new(&[self.root()], &identity, None)?;
+        let configs = Configs::new(&[self.root()], &identity, Default::default())?;
         Ok(Credentials::fixed(configs))
     }
 }

@@ -26,7 +26,7 @@ mod startup;
 mod walsender;
 mod wire;
 
-pub use authentication::{Authenticator, Caller};
+pub use authentication::{Authenticator, Caller, Rules};
 pub use negotiation::{Opening, negotiate};
 pub use service::{Seats, Service, Settings, refusal_for_lack_of_room};
 pub use socket::HangUp;

@@ -116,12 +116,12 @@ async fn log_in(
                         .replies
                         .negotiate_version(VERSION_3_0, &login.protocol_options);
                 }
-                let user = login.into_user()?;
+                let (user, database) = login.into_names()?;
                 let Some(caller) = caller else {
                     let user = service.engine.trusted_user(user).await?;
                     return Ok(open_session(service, &user, parameters).await?);
                 };
-                let proof = authenticate(service, caller, user, input, output);
+                let proof = authenticate(service, caller, (user, database), input, output);
                 let session = async {
                     proof.await?;
                     let (mut session, dismissal) = open_session(service, user, parameters).await?;
@@ -172,7 +172,8 @@ impl<'a> Login<'a> {
     }
 
     /// Drops the variables, which take twenty times the packet's memory, until the user is known.
-    fn into_user(self) -> Result<&'a str, SqlError> {
+    /// Returns the names of the user and of the database.
+    fn into_names(self) -> Result<(&'a str, &'a str), SqlError> {
         if self.user.is_empty() {
             let message = "no user name specified in startup packet";
             return Err(SqlError::new(
@@ -180,7 +181,14 @@ impl<'a> Login<'a> {
                 message,
             ));
         }
-        Ok(self.user)
+        Ok((self.user, self.database()))
+    }
+
+    fn database(&self) -> &'a str {
+        match self.database {
+            "" => self.user,
+            named => named,
+        }
     }
 }
 
@@ -217,10 +225,7 @@ async fn open_session(
     parameters: &[u8],
 ) -> Result<(Session, Dismissal), SqlError> {
     let login = Login::decode(Fields(parameters))?;
-    let database = match login.database {
-        "" => login.user,
-        named => named,
-    };
+    let database = login.database();
     let logging_in = Session::log_in(service.engine.clone(), user, database, &login.variables);
     let mut session = service.host.contain(logging_in).await??;
     if login.replicates {
@@ -230,15 +235,15 @@ async fn open_session(
 }
 
 fn audit(role: &str, caller: &Caller, outcome: &Result<(Session, Dismissal), Error>) {
-    let from = caller.address;
+    let (from, certificate) = (caller.address, caller.certified_name.as_deref());
     match outcome {
-        Ok(_) => tracing::info!(target: "audit", role, %from, "logged in"),
+        Ok(_) => tracing::info!(target: "audit", role, %from, certificate, "logged in"),
         // A wrong password is logged where it is found, with what the client is not told.
         Err(Error::Statement(Failure { error, .. }) | Error::Fatal(error))
             if error.state != SqlState::INVALID_PASSWORD =>
         {
             let reason = &*error.message;
-            tracing::warn!(target: "audit", role, %from, reason, "refused a login");
+            tracing::warn!(target: "audit", role, %from, certificate, reason, "refused a login");
         }
         Err(_) => {}
     }
@@ -291,7 +296,7 @@ pub fn fuzz(input: &[u8]) {
     while let Ok(Some(packet)) = framer.take_packet() {
         let mut fields = Fields(&packet);
         if let Ok(login) = fields.int32().and_then(|_| Login::decode(fields)) {
-            drop(login.into_user());
+            drop(login.into_names());
         }
     }
 }

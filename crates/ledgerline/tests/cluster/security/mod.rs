@@ -6,3 +6,4 @@ mod floods;
 mod joining;
 mod nodes;
 mod renewal;
+mod rules;

@@ -153,6 +153,7 @@ impl Monitor {
                     address,
                     source,
                     end_point,
+                    certified_name: None,
                     eviction,
                 },
             );

@@ -1,8 +1,9 @@
-//! Has a client prove that it knows its role's password.
+//! Has a client prove who it is, by its role's password or by a certificate, as the [`Rules`] ask.
 //!
 //! A role that does not exist, has no password or has an expired one goes through the same exchange
 //! as any other, and gets the same error as a wrong password. Only the log tells them apart.
 
+mod rules;
 mod scram;
 mod throttle;
 
@@ -17,6 +18,8 @@ use engine::Verifier;
 use types::time::Timestamp;
 use types::{SqlError, SqlState};
 
+pub use self::rules::Rules;
+use self::rules::{Applicant, ClientCertificate, Method};
 use self::scram::Greeting;
 use self::throttle::Throttle;
 use crate::error::Error;
@@ -36,6 +39,7 @@ pub struct Authenticator {
     /// From this the salts of unknown roles are made.
     decoy_key: Vec<u8>,
     throttle: Mutex<Throttle>,
+    rules: Mutex<Arc<Rules>>,
 }
 
 /// A client whose connection is encrypted, and who has yet to log in.
@@ -46,9 +50,11 @@ pub struct Caller {
     pub source: IpAddr,
     /// The `tls-server-end-point` of the certificate that it was shown.
     pub end_point: Option<Arc<[u8]>>,
+    /// The common name in its own certificate, if it has shown one from a trusted authority.
+    pub certified_name: Option<String>,
     /// Resolves when it may stay no longer. It is dropped once the client has logged in.
     pub eviction: LocalFuture<'static, ()>,
-    /// Called when it has proved that it knows its password.
+    /// Called when it has proved who it is.
     pub on_proof: Box<dyn Fn()>,
 }
 
@@ -67,7 +73,13 @@ impl Authenticator {
             first_verifier: first_verifier.and_then(Verifier::parse),
             decoy_key: decoy_key.to_vec(),
             throttle: Mutex::default(),
+            rules: Mutex::default(),
         }
+    }
+
+    /// Judges later logins by `rules`. Those who have logged in stay.
+    pub fn set_rules(&self, rules: Rules) {
+        *self.rules.lock().unwrap_or_else(PoisonError::into_inner) = Arc::new(rules);
     }
 
     async fn expect(&self, service: &Service, name: &str) -> Result<Expectation, SqlError> {
@@ -125,8 +137,66 @@ impl Authenticator {
     }
 }
 
-/// Runs the exchange. If it succeeds, the server's signature is among the replies yet to be sent.
+/// Fails unless the rules let `caller` log in to `database` as `role`, and it shows what they ask for.
 pub async fn authenticate(
+    service: &Service,
+    caller: &Caller,
+    (role, database): (&str, &str),
+    input: &mut Input,
+    output: &mut Output,
+) -> Result<(), Error> {
+    let rules = (caller.authenticator.rules.lock())
+        .unwrap_or_else(PoisonError::into_inner)
+        .clone();
+    let groups = &match rules.name_groups() {
+        true => service.engine.groups_of(role).await?,
+        false => Vec::new(),
+    };
+    let address = caller.address.ip();
+    let client =
+        || format!("host \"{address}\", user \"{role}\", database \"{database}\", SSL encryption");
+    match rules.method_for(Applicant {
+        address,
+        database,
+        role,
+        groups,
+    }) {
+        None => return Err(refusal(format!("no pg_hba.conf entry for {}", client()))),
+        Some(Method::Reject) => {
+            return Err(refusal(format!(
+                "pg_hba.conf rejects connection for {}",
+                client()
+            )));
+        }
+        Some(Method::Certificate) => check_certificate(caller, role, ClientCertificate::OfTheRole)?,
+        Some(Method::Password(certificate)) => {
+            check_certificate(caller, role, certificate)?;
+            check_password(service, caller, role, input, output).await?;
+        }
+    }
+    (caller.on_proof)();
+    Ok(())
+}
+
+fn check_certificate(caller: &Caller, role: &str, wanted: ClientCertificate) -> Result<(), Error> {
+    match (wanted, &caller.certified_name) {
+        (ClientCertificate::Optional, _) => Ok(()),
+        (_, None) => Err(refusal(
+            "connection requires a valid client certificate".to_owned(),
+        )),
+        (ClientCertificate::OfTheRole, Some(name)) if name != role => Err(refusal(format!(
+            "certificate authentication failed for user \"{role}\""
+        ))),
+        (_, Some(_)) => Ok(()),
+    }
+}
+
+fn refusal(message: String) -> Error {
+    SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message).into()
+}
+
+/// Runs SCRAM's exchange. If it succeeds, the server's signature is among the replies yet to be sent.
+async fn check_password(
     service: &Service,
     caller: &Caller,
     name: &str,
@@ -168,7 +238,6 @@ pub async fn authenticate(
     let message = || format!("password authentication failed for user \"{name}\"");
     let signature = verdict.map_err(|_| SqlError::new(SqlState::INVALID_PASSWORD, message()))?;
     output.replies.finish_sasl(&signature);
-    (caller.on_proof)();
     Ok(())
 }
 

@@ -42,6 +42,8 @@ impl Args {
         };
         let filter = Targets::new()
             .with_default(self.log_level)
+            // A session's settings say which statements are audited, whatever the level.
+            .with_target("statement", LevelFilter::INFO)
             .with_target("raft_engine", engine_level);
         let registry = tracing_subscriber::registry()
             .with(filter.with_target("tokio_postgres", LevelFilter::WARN));

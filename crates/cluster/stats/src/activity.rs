@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use base::{Instant, TxnId};
 
+use crate::reruns::Reruns;
 use crate::traffic::CONSOLE_MARK;
 use crate::{
     Load, Pid, Recorder, Scope, SessionRow, Signal, State, Statement, StatementCounts, StatementKey,
@@ -28,6 +29,8 @@ const MAX_ERROR_CODES: usize = 256;
 pub struct Activity {
     recorder: Rc<Recorder>,
     role: u32,
+    /// The name that its role had at its login.
+    user: Box<str>,
     pub(crate) database: u32,
     /// When it logged in, by both clocks.
     connected: (Instant, Duration),
@@ -53,6 +56,13 @@ pub struct Outcome {
     pub is_fast: bool,
 }
 
+/// Which statements are logged as slow, and how.
+#[derive(Clone, Copy)]
+pub struct SlowLog {
+    pub threshold: Duration,
+    pub shows_literals: bool,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Ending {
     Commit,
@@ -75,14 +85,14 @@ struct Progress {
     calls: Vec<Call>,
     /// How many of `calls` have been begun in this run. The rest were taken back.
     begun: usize,
+    reruns: Reruns,
 }
 
 struct Call {
     statement: Rc<Statement>,
     key: StatementKey,
     began: Instant,
-    /// It is logged if it takes this long.
-    slow: Option<Duration>,
+    slow: Option<SlowLog>,
     spent: Duration,
     retries: u64,
     slow_path_reason: Option<&'static str>,
@@ -90,11 +100,12 @@ struct Call {
 }
 
 impl Activity {
-    pub fn new(recorder: &Rc<Recorder>, role: u32, database: u32) -> Rc<Self> {
+    pub fn new(recorder: &Rc<Recorder>, (role, user): (u32, &str), database: u32) -> Rc<Self> {
         let now = recorder.host.now();
         Rc::new(Self {
             recorder: recorder.clone(),
             role,
+            user: user.into(),
             database,
             connected: (now, recorder.host.wall_clock()),
             client: OnceCell::new(),
@@ -157,7 +168,7 @@ impl Activity {
         statement: &Rc<Statement>,
         scope: Scope,
         original: &str,
-        slow: Option<Duration>,
+        slow: Option<SlowLog>,
     ) {
         let (progress, key) = (&mut *self.progress.borrow_mut(), statement.key_in(scope));
         if progress.begun >= MAX_UNCOUNTED_CALLS {
@@ -209,6 +220,11 @@ impl Activity {
         }
     }
 
+    /// Whether the audit log should be given a `line`, which it may have from a run that was taken back.
+    pub fn is_first_run(&self, line: u64) -> bool {
+        self.progress.borrow_mut().reruns.is_first_run(line)
+    }
+
     /// The transaction goes back to its start, unseen by its client.
     pub fn retry(&self) {
         let progress = &mut *self.progress.borrow_mut();
@@ -217,6 +233,7 @@ impl Activity {
             call.retries += 1;
         }
         (progress.begun, progress.is_fast) = (0, false);
+        progress.reruns.take_back();
         self.recorder.totals.borrow_mut().load.retries += 1;
     }
 
@@ -225,6 +242,7 @@ impl Activity {
         let progress = &mut *self.progress.borrow_mut();
         progress.charge(self.recorder.host.now());
         self.count_calls(progress);
+        progress.reruns.forget();
         let totals = &mut *self.recorder.totals.borrow_mut();
         totals.databases.entry(self.database).or_default().deadlocks += u64::from(code == "40P01");
         if progress.is_consoles() {
@@ -241,6 +259,7 @@ impl Activity {
     /// The transaction is over, if one had begun. An implicit commit's time goes to its last statement.
     pub fn end_transaction(&self, ending: Ending) {
         let progress = &mut *self.progress.borrow_mut();
+        progress.reruns.confirm();
         let Some(began) = progress.transaction_began.take() else {
             return;
         };
@@ -273,6 +292,7 @@ impl Activity {
         }
         let progress = &mut *self.progress.borrow_mut();
         self.count_calls(progress);
+        progress.reruns.confirm();
         progress.calls.shrink_to(USUAL_CALLS);
         (progress.state, progress.state_changed) = (state, progress.mark);
     }
@@ -284,16 +304,14 @@ impl Activity {
         let (totals, mut active) = (&mut *self.recorder.totals.borrow_mut(), Duration::ZERO);
         let begun = std::mem::take(&mut progress.begun);
         for (place, call) in progress.calls[..begun].iter().enumerate() {
-            if call.slow.is_some_and(|slow| call.spent >= slow) {
-                let is_shown = place + 1 == begun && !progress.original.is_empty();
-                self.log_slow(
-                    call,
-                    if is_shown {
-                        &progress.original
-                    } else {
-                        &call.statement.written
-                    },
-                );
+            if let Some(slow) = call.slow.filter(|it| call.spent >= it.threshold) {
+                let has_original = place + 1 == begun && !progress.original.is_empty();
+                let text = match slow.shows_literals {
+                    true if has_original => &progress.original,
+                    true => &*call.statement.written,
+                    false => &*call.statement.general,
+                };
+                self.log_slow(call, text);
             }
             active += call.spent;
             totals.load.statements.record(call.spent);
@@ -310,7 +328,8 @@ impl Activity {
             call.spent.as_secs_f64() * 1e3,
         );
         let failed = call.outcome.is_none().then_some(true);
-        tracing::info!(target: "slow", statement, pid, failed, "duration: {milliseconds:.3} ms");
+        let (user, from) = (&*self.user, self.address().map(tracing::field::display));
+        tracing::info!(target: "slow", statement, user, from, pid, failed, "duration: {milliseconds:.3} ms");
     }
 
     pub(crate) fn add_to(&self, load: &mut Load, now: Instant) {

@@ -23,10 +23,11 @@ mod histogram;
 pub mod locks;
 mod pid;
 mod recorder;
+mod reruns;
 mod statement;
 mod traffic;
 
-pub use activity::{Activity, Client, Ending, Outcome};
+pub use activity::{Activity, Client, Ending, Outcome, SlowLog};
 pub use counts::{DatabaseCounts, Load, RelationCounts, StatementCounts};
 pub use findings::{Findings, SessionRow, Signal, State, Topic};
 pub use gather::{Peers, Threads};

@@ -1,5 +1,6 @@
 //! Stories about real processes, sockets and folders. One binary, so that it is linked once.
 
+mod audit;
 mod backups;
 mod bad_input;
 mod bank;

@@ -128,10 +128,19 @@ impl Cluster {
 impl Setting {
     /// A role that could change this one could hide its statements from the log, or fill that.
     pub const SLOW_STATEMENT: &str = "log_min_duration_statement";
+    pub const LOG_STATEMENT: &str = "log_statement";
+    pub const AUDITED_KINDS: &str = "pgaudit.log";
+    pub const LOG_LITERALS: &str = "ledgerline.log_literals";
+
+    /// Whether `variable` governs the audit log. Coordinators from before cluster version 8 know none of those.
+    pub fn is_for_audit(variable: &str) -> bool {
+        let all = [Self::LOG_STATEMENT, Self::AUDITED_KINDS, Self::LOG_LITERALS];
+        all.iter().any(|it| variable.eq_ignore_ascii_case(it))
+    }
 
     /// Whether only a superuser may set `variable`.
     pub fn is_reserved(variable: &str) -> bool {
-        variable.eq_ignore_ascii_case(Self::SLOW_STATEMENT)
+        variable.eq_ignore_ascii_case(Self::SLOW_STATEMENT) || Self::is_for_audit(variable)
     }
 
     /// Fails with 42501 if only a superuser may set `variable`, and the role is none.

@@ -19,6 +19,7 @@
 //! This crate knows nothing of the client protocol, of any application's tables, or of which node
 //! holds a row.
 
+mod audit;
 mod authorization;
 mod effects;
 mod engine;

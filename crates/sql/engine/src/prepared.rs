@@ -32,6 +32,7 @@ pub struct Prepared {
     pub(crate) plans: Rc<SharedCell<Plans>>,
     pub(crate) track_record: Rc<TrackRecord>,
     pub(crate) counted: Rc<stats::Statement>,
+    pub(crate) audited: crate::audit::Text,
     /// The same for its runs before it had a snapshot.
     pub(crate) early_record: TrackRecord,
     /// The address of the tailored plan that it last ran.
@@ -217,6 +218,7 @@ pub fn script(
         // A query's long text is mostly data, and is not worth a copy.
         let is_kept = text.whole.len() <= MAX_KEPT_QUERY_BYTES
             || matches!(statement, Statement::Definition(_) | Statement::Do(_));
+        let audited = crate::audit::Text::of(&text);
         let mut counted =
             stats::Statement::new(text.written, text.general, text.fingerprint, text.is_secret);
         counted.whole = is_kept.then_some(text.whole);
@@ -227,6 +229,7 @@ pub fn script(
             plans: Rc::default(),
             track_record: Rc::default(),
             counted: counted.into(),
+            audited,
             early_record: TrackRecord::default(),
             last_plan: 0.into(),
             charge: charge.clone(),

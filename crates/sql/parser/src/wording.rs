@@ -1,6 +1,7 @@
 //! A statement's text as the statistics show it, and the fingerprint by which they group it.
 
 use std::fmt::Write;
+use std::ops::Range;
 use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -17,6 +18,8 @@ pub struct Wording {
     pub written: String,
     /// All that was sent, with any other statements.
     pub whole: Arc<str>,
+    /// Where the statement lies in `whole`, if `general` may be only its beginning.
+    pub overlong: Option<Range<usize>>,
     /// With a parameter in place of each constant.
     pub general: String,
     /// The same for all texts that differ only in constants, spacing, comments and the case of words.
@@ -69,19 +72,24 @@ impl Wording {
             end += token.len();
             is_empty &= kind == Kind::Blank || token == ";";
             if token == ";" || end == text.len() {
-                pieces.extend((!is_empty).then_some(&text[start..end]));
+                pieces.extend((!is_empty).then_some(start..end));
                 (start, is_empty) = (end, true);
             }
         }
         let whole = Arc::<str>::from(text);
-        let of = |piece| Self {
-            whole: whole.clone(),
-            ..Self::of(piece)
+        let of = |piece: Range<usize>| {
+            let wording = Self::of(&text[piece.clone()]);
+            let is_clipped = wording.general.len() + size_of::<char>() > MAX_GENERAL_BYTES;
+            Self {
+                whole: whole.clone(),
+                overlong: is_clipped.then_some(piece),
+                ..wording
+            }
         };
         match pieces.len() == count {
             true => pieces.into_iter().map(of).collect(),
             // Some statement has semicolons of its own.
-            false => vec![of(text); count],
+            false => vec![of(0..text.len()); count],
         }
     }
 
@@ -93,7 +101,24 @@ impl Wording {
         text.as_bytes().windows(WORD.len()).any(is_word)
     }
 
+    /// All of a statement, however long, without its constants and its comments.
+    pub fn for_audit(text: &str) -> String {
+        let mut bare = String::new();
+        for (token, kind) in tokens(&Self::within(text, usize::MAX).general) {
+            match kind {
+                Kind::Blank if bare.is_empty() || bare.ends_with(' ') => {}
+                Kind::Blank => bare.push(' '),
+                _ => bare.push_str(token),
+            }
+        }
+        bare.trim_end().to_owned()
+    }
+
     fn of(text: &str) -> Self {
+        Self::within(text, MAX_GENERAL_BYTES)
+    }
+
+    fn within(text: &str, max_general_bytes: usize) -> Self {
         let text = text.trim_ascii();
         let numbers = tokens(text).filter(|it| it.1 == Kind::Parameter);
         let numbers = numbers.filter_map(|(token, _)| token[1..].parse::<u32>().ok());
@@ -108,16 +133,16 @@ impl Wording {
                 }
                 place = place.after(token);
             }
-            if general.len() < MAX_GENERAL_BYTES && kind == Kind::Constant {
+            if general.len() < max_general_bytes && kind == Kind::Constant {
                 last_number += 1;
                 write!(general, "${last_number}").expect("a string has room");
-            } else if general.len() < MAX_GENERAL_BYTES {
+            } else if general.len() < max_general_bytes {
                 // A comment may hold an earlier form of the statement.
                 let is_hidden = is_secret && kind == Kind::Blank && token.len() > 1;
                 general.push_str(if is_hidden {
                     " "
                 } else {
-                    clipped(token, MAX_GENERAL_BYTES)
+                    clipped(token, max_general_bytes)
                 });
             }
             match kind {
@@ -134,7 +159,8 @@ impl Wording {
         Self {
             written: clipped(if is_secret { &general } else { text }, MAX_WRITTEN_BYTES).to_owned(),
             whole: Arc::default(),
-            general: clipped(&general, MAX_GENERAL_BYTES).to_owned(),
+            overlong: None,
+            general: clipped(&general, max_general_bytes).to_owned(),
             fingerprint,
             is_secret,
         }

@@ -59,6 +59,15 @@ impl Editor<'_> {
         Ok(())
     }
 
+    /// An older coordinator would refuse to log in a role that had such a setting, or would not audit it.
+    pub(super) fn check_setting_can_be_stored(&self, name: &str) -> Bound<()> {
+        match Setting::is_for_audit(name) {
+            true => (self.names)
+                .require_version(base::ClusterVersion::V8, format_args!("storing \"{name}\"")),
+            false => Ok(()),
+        }
+    }
+
     pub fn configure(&mut self, configure: &Configure) -> Bound<()> {
         let named = |name: &String| {
             let (schema, name) = (None, name.clone());
@@ -84,6 +93,7 @@ impl Editor<'_> {
             }
         }
         if let (Some(name), Some(values)) = (variable, &configure.values) {
+            self.check_setting_can_be_stored(name)?;
             let (name, value) = (self.given.accept_setting)(name, values)?;
             let oid = self.new_oid();
             self.put(Setting {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use parser::ast::{SessionStatement, Statement};
 use stats::{Activity, Client, Ending, Outcome, Pid, Signal, State};
-use types::SqlError;
+use types::{SqlError, Value};
 
 use super::{Block, Session};
 use crate::{CommandTag, Origin, Prepared, Reported};
@@ -36,11 +36,14 @@ impl Session {
     }
 
     /// An EXECUTE counts as the statement that it names.
-    pub fn note_begun(&self, prepared: &Prepared, origin: Origin<'_>) {
+    pub fn note_begun(&self, prepared: &Prepared, origin: Origin<'_>, parameters: &[Value]) {
         if matches!(prepared.statement(), Statement::Execute(_)) {
             return;
         }
         let state = &self.session_state;
+        if let Some(entry) = state.audit_entry(prepared, origin, parameters) {
+            state.audit(&entry);
+        }
         let (scope, slow) = state.variables.scope(state.database_oid);
         let original = match origin {
             Origin::Lifted(text) => text,

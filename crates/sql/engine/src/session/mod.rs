@@ -112,7 +112,11 @@ impl SessionState {
     ) -> Self {
         let now = types::time::Timestamp::from_unix(executor.host.wall_clock());
         Self {
-            activity: stats::Activity::new(&executor.recorder, login.oid.0, database.oid.0),
+            activity: stats::Activity::new(
+                &executor.recorder,
+                (login.oid.0, &login.name),
+                database.oid.0,
+            ),
             login,
             database: database.name,
             database_oid: database.oid,

@@ -48,6 +48,8 @@ pub struct Templated {
     /// Its numbers, and those of the earlier transactions.
     tally: Tally,
     first_draw: Option<FirstDraw>,
+    /// What the audit log must be told before it commits.
+    audited: Vec<crate::audit::Entry>,
 }
 
 /// A statement, as the statistics count it.
@@ -62,6 +64,7 @@ pub struct Pipeline {
     batch: CommitBatch,
     calls: SmallVec<[Call; 6]>,
     tally: Tally,
+    audited: Vec<crate::audit::Entry>,
     // These are the first transaction's.
     answers: SmallVec<[Answer; 4]>,
     original: String,
@@ -86,6 +89,7 @@ impl Pipeline {
             batch: CommitBatch::new(write_set),
             calls: first.calls,
             tally: first.tally,
+            audited: first.audited,
             answers: first.answers,
             original: first.original,
             track_record,
@@ -99,6 +103,7 @@ impl Pipeline {
         Unexpected::unless(self.batch.push(write_set, boundary))?;
         self.calls.extend(next.calls);
         self.tally = next.tally;
+        self.audited.extend(next.audited);
         Ok(())
     }
 
@@ -133,6 +138,8 @@ impl Templated {
             ..Circumstances::default()
         };
         let choice = route::choose(Some(&plan.fitness), &circumstances);
+        // A routine's statements are audited as they run, and a template may be given up.
+        Unexpected::unless(!session_state.is_audited() || plan.templated_call().is_none())?;
         Unexpected::unless(choice.route == Route::Template)
     }
 
@@ -218,6 +225,7 @@ impl Session {
             level: self.session_state.variables.named_default_isolation(),
             tally,
             first_draw: None,
+            audited: Vec::new(),
         }
     }
 
@@ -228,6 +236,7 @@ impl Session {
         (prepared, origin): (&Prepared, Origin<'_>),
         parameters: &Arc<[Value]>,
     ) -> Result<(CommandTag, LateRows, Option<Rc<crate::Description>>), Unexpected> {
+        (txn.audited).extend(self.session_state.audit_entry(prepared, origin, parameters));
         if let Statement::Session(statement) = prepared.statement() {
             txn.note_call(prepared, origin, 0);
             return Ok((txn.control(statement)?, LateRows::default(), None));
@@ -298,6 +307,7 @@ impl Session {
             // The plain path meets the error again, and tells the client.
             return PipelineOutcome::Failed;
         }
+        (pipeline.audited.iter()).for_each(|entry| self.session_state.audit(entry));
         let (write_set, timeouts) = (pipeline.batch.into_write_set(), self.blind_timeouts());
         let (is_batch, has_timeout) = (write_set.is_batch(), timeouts.at_most.is_some());
         let mut transactions = pipeline.calls.chunk_by(|_, next| !next.is_first);

@@ -138,6 +138,13 @@ impl Variables {
             }
         }
         let mut values = Values::new(&others)?;
+        let reserved = stored
+            .iter()
+            .filter(|it| catalog::Setting::is_reserved(&it.0));
+        let reserved = Vec::from_iter(reserved.cloned());
+        if !reserved.is_empty() {
+            values.always_audited = Values::new(&reserved)?.audited;
+        }
         if let Some(database) = catalog.cluster().database(catalog.database()) {
             values.set(table::LC_COLLATE.name, &database.lc_collate)?;
             values.set(table::LC_CTYPE.name, &database.lc_ctype)?;

@@ -24,6 +24,7 @@ pub use table::{
 };
 
 use crate::POSTGRES_VERSION;
+use crate::audit::Kinds;
 use rule::Rule;
 use rule::Variable;
 
@@ -67,6 +68,11 @@ struct Values {
     search_path: Rc<[String]>,
     path_hash: u64,
     slow_statement: Option<Duration>,
+    /// The statements that the session's own settings have logged.
+    audited: Kinds,
+    /// Those that the stored settings of its role and its database did at its login. No `SET` lessens these.
+    always_audited: Kinds,
+    logs_literals: bool,
     style: Rc<Style>,
     style_name: Arc<str>,
     encoding: Encoding,
@@ -149,6 +155,11 @@ impl Values {
             false => Vintage::Restored,
         };
         self.slow_statement = rule::span(self.get(&table::SLOW_STATEMENT));
+        if catalog::Setting::is_reserved(name) {
+            self.audited = Kinds::of_level(self.get(&table::LOG_STATEMENT))
+                | Kinds::of_list(self.get(&table::AUDITED_KINDS)).expect("it was accepted");
+            self.logs_literals = self.get(&table::LOG_LITERALS) == on_or_off(true);
+        }
         self.is_isolation_named |= name == DEFAULT_ISOLATION.name;
         self.modes = Some((
             rule::access(self.get(&DEFAULT_READ_ONLY)),
@@ -389,7 +400,7 @@ impl Variables {
     }
 
     /// What the statistics count a statement under, and how long it may take before it is logged.
-    pub fn scope(&self, database: catalog::Oid) -> (stats::Scope, Option<Duration>) {
+    pub fn scope(&self, database: catalog::Oid) -> (stats::Scope, Option<stats::SlowLog>) {
         let values = self.current.borrow();
         let (role, database, path) = (values.actor.current.0, database.0, values.path_hash);
         (
@@ -398,8 +409,21 @@ impl Variables {
                 database,
                 path,
             },
-            values.slow_statement,
+            values.slow_statement.map(|threshold| stats::SlowLog {
+                threshold,
+                shows_literals: values.logs_literals,
+            }),
         )
+    }
+
+    /// The kinds of statement that go to the audit log.
+    pub(crate) fn audited(&self) -> Kinds {
+        let values = self.current.borrow();
+        values.audited | values.always_audited
+    }
+
+    pub fn logs_literals(&self) -> bool {
+        self.current.borrow().logs_literals
     }
 
     pub fn least_severity(&self) -> Severity {

@@ -29,6 +29,8 @@ pub enum Rule {
     User,
     /// A list of identifiers.
     Names,
+    /// A list of the classes of statement that pgaudit knows.
+    AuditedKinds,
     Isolation,
     Encoding,
     DateStyle,
@@ -112,6 +114,9 @@ impl Variable {
             Rule::OneOf(words) => among(words).ok_or_else(invalid)?,
             Rule::Only(words) => among(words).ok_or_else(unsupported)?,
             Rule::Names => names(text).map(|_| text).ok_or_else(invalid)?,
+            Rule::AuditedKinds => crate::audit::Kinds::of_list(text)
+                .map(|_| text)
+                .ok_or_else(invalid)?,
             Rule::Isolation => (IsolationLevel::ALL.iter())
                 .map(|level| level.name())
                 .find(|name| *name == lower)

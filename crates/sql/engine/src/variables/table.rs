@@ -32,10 +32,22 @@ pub const IDLE_SESSION_TIMEOUT: Variable = variable("idle_session_timeout", "0",
 pub const IDLE_IN_TRANSACTION_TIMEOUT: Variable =
     variable("idle_in_transaction_session_timeout", "0", Rule::Span);
 // It logs each statement that takes this long, and so finds slow ones after the event. It is off, as
-// in PostgreSQL, because a statement's text may hold users' data. Set it where the log may hold that
-// too. See journal/statistics.md.
+// in PostgreSQL, because only the application knows what is slow. Set it wherever somebody reads the
+// log. See journal/statistics.md.
 pub const SLOW_STATEMENT: Variable =
     variable(catalog::Setting::SLOW_STATEMENT, "-1", Rule::SpanOrNever);
+// These two log who has sent which statements. They are off, as in PostgreSQL, because each line is a
+// write to the log. Turn them on for people's roles, and for definitions. See journal/go-live.md.
+pub const LOG_STATEMENT: Variable = variable(
+    catalog::Setting::LOG_STATEMENT,
+    "none",
+    Rule::OneOf(&["none", "ddl", "mod", "all"]),
+);
+pub const AUDITED_KINDS: Variable =
+    variable(catalog::Setting::AUDITED_KINDS, "none", Rule::AuditedKinds);
+// It adds literals and parameters to the audit log, and literals to the slow log. It is off because those
+// may be card numbers. Turn it on where the log is guarded as the rows are. See journal/go-live.md.
+pub const LOG_LITERALS: Variable = variable(catalog::Setting::LOG_LITERALS, "off", Rule::Boolean);
 // This and its default refuse a write that was sent by mistake. They are off, as in PostgreSQL,
 // because most clients write. Turn them on for audits and reports. The gain was not measured, and
 // no journal entry covers it.
@@ -112,6 +124,9 @@ static UNREPORTED: &[Variable] = &[
     variable("lc_time", "C", LOCALES),
     LOCK_TIMEOUT,
     SLOW_STATEMENT,
+    LOG_STATEMENT,
+    AUDITED_KINDS,
+    LOG_LITERALS,
     MAX_CONNECTIONS,
     variable("max_identifier_length", "63", Rule::Fact),
     variable("max_index_keys", "32", Rule::Fact),
@@ -266,7 +281,7 @@ pub fn is_custom(name: &str) -> bool {
                 .chars()
                 .all(|c| c.is_alphanumeric() || "_$".contains(c))
     };
-    name.contains('.') && name.split('.').all(is_word)
+    name.contains('.') && name.split('.').all(is_word) && !catalog::Setting::is_reserved(name)
 }
 
 pub fn unrecognized(name: &str) -> SqlError {

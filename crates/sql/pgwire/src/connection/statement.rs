@@ -27,7 +27,8 @@ impl Connection<'_> {
         rows: &mut Rows<'_>,
     ) -> Result<CommandTag, Error> {
         self.dismissal.begin_statement(call.prepared)?;
-        self.session.note_begun(call.prepared, call.origin);
+        self.session
+            .note_begun(call.prepared, call.origin, call.parameters);
         self.session.admit(call.prepared)?;
         let statement = call.prepared.statement();
         if !matches!(statement, Statement::Session(_) | Statement::Cursor(_)) {

@@ -185,6 +185,7 @@ impl Editor<'_> {
         for option in options {
             if let Set(name, _) | SetFromCurrent(name, _) | Reset(name) = option {
                 catalog::Setting::check_setter(name, self.rights().is_superuser())?;
+                self.check_setting_can_be_stored(name)?;
             }
             match option {
                 SecurityDefiner(it) => *is_security_definer = *it,

@@ -64,6 +64,11 @@ impl<'a> Nest<'a> {
         if let Some(outcome) = expression::evaluate(&planned, source)? {
             return Ok(outcome);
         }
+        if self.session_state.is_audited()
+            && let Some(statement) = source.statement
+        {
+            self.session_state.audit_nested(statement, &planned.plan);
+        }
         if let Some(templating) = self.templating {
             let outcome = self.follow_template(templating, &planned, source).await;
             return outcome.map_err(|_unexpected| Failure::needs_snapshot());

@@ -3,9 +3,11 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::Instant;
 
 use serde_json::Value;
 
+use crate::commands::printed;
 use crate::fixture::{TestCluster, eventually};
 
 /// The whole response, or nothing if the node does not answer.
@@ -18,7 +20,7 @@ fn get(cluster: &TestCluster, node: &str, path: &str) -> Option<String> {
     socket.read_to_string(&mut response).ok().map(|_| response)
 }
 
-async fn answers(cluster: &TestCluster, node: &str, path: &str, words: &str) -> String {
+pub async fn answers(cluster: &TestCluster, node: &str, path: &str, words: &str) -> String {
     let found = || get(cluster, node, path).filter(|it| it.contains(words));
     eventually(&format!("{path} of {node} has {words:?}"), found).await
 }
@@ -120,6 +122,13 @@ async fn a_slow_statement_is_in_the_json_log_and_no_statement_is_in_the_metrics(
     let line: Value =
         serde_json::from_str(&logs(&cluster, "coordinator-1", "pg_sleep").await).unwrap();
     assert_eq!(line["target"], "slow", "{line}");
+    assert_eq!(line["statement"], "SELECT pg_sleep($1) AS \"private\"");
+    assert_eq!(line["user"], "ledgerline");
+    client
+        .batch_execute("SET ledgerline.log_literals = on; SELECT pg_sleep(0.11)")
+        .await
+        .unwrap();
+    logs(&cluster, "coordinator-1", "pg_sleep(0.11)").await;
     let metrics = answers(
         &cluster,
         "coordinator-1",
@@ -138,4 +147,60 @@ async fn a_slow_statement_is_in_the_json_log_and_no_statement_is_in_the_metrics(
             );
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_and_metrics_tell_the_age_of_the_last_backup_and_each_feeds_lag() {
+    let (cluster, folder) = (
+        TestCluster::start().await,
+        tempfile::TempDir::new().unwrap(),
+    );
+    let status = |words: &'static str| {
+        let text = || String::from_utf8(cluster.command("status").stdout).unwrap();
+        eventually(words, move || text().contains(words).then_some(()))
+    };
+    let lag = async |pointer: &str| {
+        let described =
+            || serde_json::from_slice::<Value>(&cluster.command("status --json").stdout).unwrap();
+        eventually(pointer, || described()["lags"].pointer(pointer)?.as_f64()).await
+    };
+    status("last backup: none on record").await;
+
+    let client = cluster.connect(0).await;
+    let slot = "SELECT pg_create_logical_replication_slot('warehouse', 'pgoutput')";
+    client.batch_execute(slot).await.unwrap();
+    let back_up = |name: &str| {
+        printed(cluster.command(&format!(
+            "backup --to {}",
+            folder.path().join(name).display()
+        )))
+    };
+    back_up("first");
+    // Both grow with the same clock, and the slot is the older.
+    assert!(lag("/backup_age_seconds").await < lag("/feed_lag_seconds/warehouse").await);
+    let began = Instant::now();
+    back_up("second");
+    assert!(lag("/backup_age_seconds").await < began.elapsed().as_secs_f64());
+    status("feed warehouse is").await;
+    for metric in [
+        "\nledgerline_backup_age_seconds ",
+        "ledgerline_feed_lag_seconds{slot=\"warehouse\"}",
+    ] {
+        answers(&cluster, "coordinator-2", "/metrics", metric).await;
+    }
+}
+
+#[tokio::test]
+async fn a_tables_live_rows_are_estimated() {
+    let cluster = TestCluster::start().await;
+    let client = cluster.connect(0).await;
+    let tables = "CREATE TABLE none (n int); CREATE TABLE few AS SELECT generate_series(1, 7); \
+                  CREATE TABLE many AS SELECT generate_series(1, 20000); ANALYZE many";
+    client.batch_execute(tables).await.unwrap();
+    let rows = client
+        .query("SELECT n_live_tup FROM pg_stat_user_tables ORDER BY 1", &[])
+        .await
+        .unwrap();
+    let counts = Vec::from_iter(rows.iter().map(|row| row.get::<_, i64>(0)));
+    assert!(matches!(counts[..], [0, 7, 18_000..22_000]), "{counts:?}");
 }

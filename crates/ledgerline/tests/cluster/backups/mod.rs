@@ -1,5 +1,6 @@
 //! `ledgerline backup` and `restore`, as an operator runs them.
 
+mod encryption;
 mod s3;
 
 use std::fs;

@@ -31,11 +31,37 @@ fn shows(folder: &Path, text: &str) -> bool {
     (files(folder).iter()).any(|it| String::from_utf8_lossy(&fs::read(it).unwrap()).contains(text))
 }
 
+/// The backup at `place` is no longer opened by the key of ones. A plain backup of `old` shows its cards, and takes no key.
+fn assert_only_its_key_opens(old: &TestCluster, folder: &TempDir, place: &str) {
+    let (first, plain) = (key_file(folder, "1"), folder.path().join("plain"));
+    let backup = |words: &str| ledgerline(&format!("backup --to {place} {words}"));
+    printed(old.command(&format!("backup --to {}", plain.display())));
+    assert!(shows(&plain, "QZXJ"));
+    assert_refused(backup("--check"), "give its key with --key-file");
+    assert_refused(
+        old.command(&format!("backup --to {place} --follow")),
+        "is encrypted",
+    );
+    assert_refused(
+        backup(&format!("--check --key-file {first}")),
+        "does not open",
+    );
+    assert_refused(
+        backup(&format!("--check --key-file {}", key_file(folder, "g"))),
+        "hexadecimal",
+    );
+    let keyed = format!(
+        "backup --follow --to {} --key-file {first}",
+        plain.display()
+    );
+    assert_refused(old.command(&keyed), "is not encrypted");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_encrypted_backup_hides_its_rows_and_goes_on_through_a_change_of_key() {
     let (folder, old) = (TempDir::new().unwrap(), TestCluster::start().await);
     let (first, second) = (key_file(&folder, "1"), key_file(&folder, "2"));
-    let [encrypted, plain] = ["encrypted", "plain"].map(|it| folder.path().join(it));
+    let encrypted = folder.path().join("encrypted");
     let place = encrypted.display().to_string();
     let backup = |words: &str| ledgerline(&format!("backup --to {place} {words}"));
     let follow = |key: &str| {
@@ -75,26 +101,8 @@ async fn an_encrypted_backup_hides_its_rows_and_goes_on_through_a_change_of_key(
     await_coverage(&ask(&old, "SELECT ledgerline.now()"), check).await;
     drop(follower);
 
-    printed(old.command(&format!("backup --to {}", plain.display())));
-    assert!(shows(&plain, "QZXJ") && !shows(&encrypted, "QZXJ4111"));
-    assert_refused(backup("--check"), "give its key with --key-file");
-    assert_refused(
-        old.command(&format!("backup --to {place} --follow")),
-        "is encrypted",
-    );
-    assert_refused(
-        backup(&format!("--check --key-file {first}")),
-        "does not open",
-    );
-    assert_refused(
-        backup(&format!("--check --key-file {}", key_file(&folder, "g"))),
-        "hexadecimal",
-    );
-    let keyed = format!(
-        "backup --follow --to {} --key-file {first}",
-        plain.display()
-    );
-    assert_refused(old.command(&keyed), "is not encrypted");
+    assert!(!shows(&encrypted, "QZXJ4111"));
+    assert_only_its_key_opens(&old, &folder, &place);
     drop(old);
 
     for file in ["key", "manifest"].map(|it| encrypted.join(it)) {

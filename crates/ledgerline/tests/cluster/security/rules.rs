@@ -32,6 +32,33 @@ const RULES: &str = "
     hostssl all        remote     10.0.0.0/8   scram-sha-256
     hostssl postgres   all        all          reject";
 
+/// A certificate, the rest of a login, and what its refusal says.
+const REFUSALS: [(&str, &str, &str); 7] = [
+    ("none", "user=app", "requires a valid client certificate"),
+    ("ann", "user=app", "certificate authentication failed"),
+    ("forged", "user=app", "unknown ca"),
+    (
+        "ann",
+        "user=ann password=b",
+        "password authentication failed",
+    ),
+    (
+        "app",
+        "user=ann password=a",
+        "certificate authentication failed",
+    ),
+    (
+        "ann",
+        "user=ann password=a dbname=postgres",
+        "pg_hba.conf rejects",
+    ),
+    (
+        "none",
+        "user=remote password=r",
+        "no pg_hba.conf entry for host \"127.0.0.1\"",
+    ),
+];
+
 #[tokio::test(flavor = "multi_thread")]
 async fn rules_choose_who_logs_in_from_where_and_with_which_certificate() {
     let folder = TempDir::new().unwrap();
@@ -67,31 +94,7 @@ async fn rules_choose_who_logs_in_from_where_and_with_which_certificate() {
     eventually("the authority is trusted", || app_gets_in().then_some(())).await;
     assert_eq!(printed(psql("ann", "user=ann password=a")), "ann\n");
     assert_eq!(printed(psql("none", "user=ledgerline")), "ledgerline\n");
-    for (certificate, settings, complaint) in [
-        ("none", "user=app", "requires a valid client certificate"),
-        ("ann", "user=app", "certificate authentication failed"),
-        ("forged", "user=app", "unknown ca"),
-        (
-            "ann",
-            "user=ann password=b",
-            "password authentication failed",
-        ),
-        (
-            "app",
-            "user=ann password=a",
-            "certificate authentication failed",
-        ),
-        (
-            "ann",
-            "user=ann password=a dbname=postgres",
-            "pg_hba.conf rejects",
-        ),
-        (
-            "none",
-            "user=remote password=r",
-            "no pg_hba.conf entry for host \"127.0.0.1\"",
-        ),
-    ] {
+    for (certificate, settings, complaint) in REFUSALS {
         assert_refused(psql(certificate, settings), complaint);
     }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use base::{Host, LocalFuture};
 use coordinator::{CommitQueue, Coordinator, FirstCommitQueue};
 use futures_util::future::join_all;
-use oracle::LatestTerm;
+use oracle::{Gateway, GatewayInbox, LatestTerm};
 use pgwire::{HangUp, Seats, Service};
 use placement::Feed;
 use protocol::Router;
@@ -51,6 +51,9 @@ struct State {
     threads: RefCell<Vec<(Mailbox<Service>, Headcount)>>,
     feed_threads: RefCell<Vec<(Mailbox<Service>, Headcount)>>,
     queues: RefCell<Vec<Mailbox<(Host, CommitQueue)>>>,
+    gateway: Gateway,
+    /// Until the gateway's thread has started.
+    gateway_inbox: RefCell<Option<GatewayInbox>>,
 }
 
 /// A thread's clients each keep a copy of this, for as long as they are connected.
@@ -99,7 +102,9 @@ impl Front {
             settings,
         };
         shared.statistics.serve(server);
-        let coordinator = shared.coordinator(host, links, &placement);
+        let oracle = shared.oracle(host, links, &placement);
+        let coordinator = new_coordinator(host, links, &placement, oracle);
+        let (gateway, gateway_inbox) = Gateway::open();
         let slowness = Slowness::serve(host, links, server, placement.clone());
         let front = Self(Rc::new(State {
             service: shared.service(host, links, coordinator.clone(), placement.clone()),
@@ -111,6 +116,8 @@ impl Front {
             threads: RefCell::default(),
             feed_threads: RefCell::default(),
             queues: RefCell::default(),
+            gateway,
+            gateway_inbox: Some(gateway_inbox).into(),
         }));
         let probed = front.clone();
         host.spawn(slowness.watch(async move || {
@@ -181,6 +188,15 @@ impl Front {
             ..
         } = &*self.0;
         let parts = || (shared.clone(), Feed::open(host, placement));
+        // A gateway is used only by several threads together, and each thread starts with a commit queue.
+        let is_first = queues.borrow().is_empty();
+        if let Some(inbox) = self.0.gateway_inbox.borrow_mut().take_if(|_| !is_first) {
+            let (shared, map) = parts();
+            host.start_thread("gateway", move |host| {
+                let (links, placement) = shared.connect(&host, &map);
+                host.spawn((shared.oracle(&host, &links, &placement)).serve_gateway(inbox));
+            });
+        }
         let sharing = match self.0.links.round() {
             Some(_) => THREADS_PER_WIDE_COMMIT_QUEUE,
             None => THREADS_PER_COMMIT_QUEUE,
@@ -191,19 +207,22 @@ impl Front {
         if queues.len() == queue {
             let ((shared, map), (thread, jobs)) = (parts(), mailbox());
             host.start_thread("commits", move |host| {
-                let queue = shared
-                    .join(&host, &map)
-                    .0
+                let (links, placement) = shared.connect(&host, &map);
+                let oracle = shared.oracle(&host, &links, &placement);
+                let queue = new_coordinator(&host, &links, &placement, oracle)
                     .open_commit_queue(&shared.first_queue);
                 host.spawn(jobs.do_with((host.clone(), queue)));
             });
             queues.push(thread);
         }
-        let (shared, map) = parts();
+        let ((shared, map), gateway) = (parts(), self.0.gateway.clone());
         queues[queue].tell(move |(host, queue)| {
             let queue = queue.clone();
             host.start_thread(name, move |host| {
-                let (coordinator, links, placement) = shared.join(&host, &map);
+                let (links, placement) = shared.connect(&host, &map);
+                let oracle = shared.oracle(&host, &links, &placement);
+                oracle.use_gateway(gateway);
+                let coordinator = new_coordinator(&host, &links, &placement, oracle);
                 coordinator.use_commit_queue(queue);
                 host.spawn(jobs.do_with(shared.service(&host, &links, coordinator, placement)));
             });
@@ -211,18 +230,27 @@ impl Front {
     }
 }
 
+fn new_coordinator(
+    host: &Host,
+    links: &Links,
+    map: &placement::Client,
+    oracle: oracle::Client,
+) -> Coordinator {
+    Coordinator::new(host, oracle, Router::new(host, links, map.clone()))
+}
+
 impl Shared {
-    fn join(&self, host: &Host, map: &Feed) -> (Coordinator, Links, placement::Client) {
+    fn connect(&self, host: &Host, map: &Feed) -> (Links, placement::Client) {
         let links = Links::sharing(host, self.outages.clone(), self.generation.clone());
         let placement = map.follow(host, &links);
-        (self.coordinator(host, &links, &placement), links, placement)
+        (links, placement)
     }
 
-    fn coordinator(&self, host: &Host, links: &Links, map: &placement::Client) -> Coordinator {
+    fn oracle(&self, host: &Host, links: &Links, map: &placement::Client) -> oracle::Client {
         map.use_relays(self.settings.direct_peers);
         let oracle = oracle_client(host, links, map);
         oracle.restart_if_restored(self.term.clone());
-        Coordinator::new(host, oracle, Router::new(host, links, map.clone()))
+        oracle
     }
 
     fn service(

@@ -46,7 +46,7 @@ use serde::{Deserialize, Serialize};
 pub use carried::{
     Carried, CarriedCommit, CarriedStatistics, MAX_CARRIED_BYTES, NoTakeover, Tenure,
 };
-pub use client::{Client, Continuation, SPARE_LIFE, Unavailable};
+pub use client::{Client, Continuation, Gateway, GatewayInbox, SPARE_LIFE, Unavailable};
 pub use decision::{Answer, Decision, NoTicket, Outcome, Reads, Recorded, Ticket, Verdict};
 pub use draws::Draw;
 pub use lineage::{LatestTerm, PrimaryId};

@@ -56,6 +56,14 @@ pub struct Grant {
     pub term: Option<TermId>,
 }
 
+impl Grant {
+    /// What is left of it after its first `count`.
+    pub fn after(self, count: u32) -> Self {
+        let first = self.first.plus(count);
+        Self { first, ..self }
+    }
+}
+
 /// Asks the primary to append to the log. A copy of this request changes nothing further, but for
 /// what was refused the first time.
 #[derive(Serialize, Deserialize)]

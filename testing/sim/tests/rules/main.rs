@@ -27,6 +27,7 @@ mod escrow;
 mod feeds;
 mod flat;
 mod fleet;
+mod gateway;
 mod grey;
 mod groups;
 mod handovers;

@@ -22,7 +22,7 @@ const UPPER: SlotRange = SlotRange {
     last: Slot(u32::MAX),
 };
 
-fn carrying() -> Settings {
+pub fn carrying() -> Settings {
     let mut settings = Settings::default();
     settings.oracle.carried_bytes_per_second = oracle::CARRIED_BYTES_PER_SECOND;
     // The bank's own shards then say nothing of these slots.
@@ -30,7 +30,7 @@ fn carrying() -> Settings {
     settings
 }
 
-fn tenure(shard: GroupId, (term, index): (u64, u64), slots: SlotRange) -> Tenure {
+pub fn tenure(shard: GroupId, (term, index): (u64, u64), slots: SlotRange) -> Tenure {
     let position = Position::new(term, index);
     Tenure {
         shard,
@@ -39,7 +39,7 @@ fn tenure(shard: GroupId, (term, index): (u64, u64), slots: SlotRange) -> Tenure
     }
 }
 
-async fn decision(oracle: &Client, parts: &[(Tenure, &[u8])]) -> Decision {
+pub async fn decision(oracle: &Client, parts: &[(Tenure, &[u8])]) -> Decision {
     let part = |&(tenure, rows): &(Tenure, &[u8])| Carried {
         tenure,
         rows: Bytes::copy_from_slice(rows),

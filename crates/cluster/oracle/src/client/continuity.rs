@@ -27,9 +27,7 @@ impl Client {
     }
 
     pub fn ask_first(&self, oracle: &Address) {
-        if let Some(link) = (self.0.oracles.borrow().iter()).find(|it| it.address() == oracle) {
-            self.0.primary.replace(link.clone());
-        }
+        self.0.ask_first(oracle);
     }
 
     /// `None` if the oracles have lost something that one of these shards relies on.

@@ -7,22 +7,23 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::future::pending;
 use std::rc::Rc;
+use std::time::Duration;
 
-use base::{GroupId, Timestamp};
+use base::{GroupId, Instant, Timestamp};
 use futures_lite::future::or;
 use futures_util::TryFutureExt;
 use futures_util::future::Either::{Left, Right};
 use multiraft::Position;
 use rpc::{CallError, Link};
 
-use super::batches::{Batch, Gathered};
+use super::batches::{Batch, Gathered, Route};
 use super::regions::first_of;
-use super::{CALL_TIMEOUT, Client, State};
+use super::{CALL_TIMEOUT, Client, MAX_TIMESTAMPS_IN_A_BATCH, State};
 use crate::carried::MAX_PART_OVERHEAD_BYTES;
 use crate::format::MAX_ITEM_BYTES;
 use crate::protocol::{
     Ask, AwaitReceipt, Cargo, Commit, Conflicts, Decide, DecideCarrying, DecideSpaced, Decided,
-    Part, Progress, Proposal, Refusal, Reply, Summarize,
+    Grant, Part, Progress, Proposal, Refusal, Reply, Summarize,
 };
 use crate::{
     Answer, Carried, Decision, NoTicket, Outcome, Recorded, Tenure, Ticket, Unavailable, Verdict,
@@ -40,12 +41,25 @@ pub struct Appends {
     watermark: Ticket,
     cargo: Cargo,
     logged: Vec<(Tenure, Timestamp)>,
+    /// How many spare timestamps the threads that have forwarded these want.
+    spares: u32,
+}
+
+/// The outcome of [`Appends`].
+pub struct Appended {
+    /// One for each proposal.
+    verdicts: Vec<Verdict>,
+    spares: Grant,
+    /// A committed entry, at or after the record of each verdict.
+    position: Position,
 }
 
 impl Gathered for Appends {
     /// As many as a group has entries in flight.
     const MAX_IN_FLIGHT: usize = 4;
-    type Reply = Vec<Verdict>;
+    /// A batch that waits out a sync at the gateway waits for another at the oracles, so they leave more often than that.
+    const AT_A_GATEWAY: (usize, Duration) = (8, Duration::from_micros(200));
+    type Reply = Appended;
 }
 
 impl Gathered for Ask {
@@ -79,6 +93,43 @@ impl Appends {
         self.logged.push((tenure, resolved));
     }
 
+    /// Adds a batch that has been forwarded, after its own proposals.
+    fn join(&mut self, other: Self) {
+        let Self {
+            proposals,
+            gaps,
+            conflicts,
+            positions,
+            watermark,
+            cargo,
+            logged,
+            spares,
+        } = other;
+        let earlier = self.proposals.len();
+        if !gaps.is_empty() {
+            self.gaps.resize(earlier, 0);
+            self.gaps.extend(gaps);
+        }
+        self.proposals.extend(proposals);
+        self.conflicts += conflicts;
+        positions.into_iter().for_each(|it| self.report(&[it]));
+        self.watermark = self.watermark.max(watermark);
+        self.cargo.rows.extend(cargo.rows);
+        for mut part in cargo.parts {
+            if !base::planted!("carry-forwarded-rows-for-another-thread") {
+                part.proposal += earlier as u32;
+            }
+            self.cargo.parts.push(part);
+        }
+        self.logged.extend(logged);
+        self.spares += spares;
+    }
+
+    /// How many tickets it names.
+    fn items(&self) -> usize {
+        self.proposals.len() + self.conflicts
+    }
+
     fn carried_bytes(&self) -> usize {
         self.cargo.size() + self.logged.len() * MAX_PART_OVERHEAD_BYTES
     }
@@ -88,6 +139,12 @@ impl Appends {
             let highest = self.positions.entry(shard).or_default();
             *highest = position.max(*highest);
         }
+    }
+}
+
+impl Appended {
+    fn verdict(&self, place: usize) -> Result<Verdict, Unavailable> {
+        self.verdicts.get(place).copied().ok_or(Unavailable)
     }
 }
 
@@ -159,7 +216,7 @@ impl Client {
             }
             it.propose(ticket, Some(commit))
         });
-        Right(async move { batch.reply().await?.get(place).copied().ok_or(Unavailable) })
+        Right(async move { batch.reply().await?.verdict(place) })
     }
 
     /// Asks for an abort, and returns the outcome that stands.
@@ -170,8 +227,8 @@ impl Client {
         let batch = self.appends();
         let place = batch.add(|it| it.propose(ticket, None));
         async move {
-            match batch.reply().await?.get(place) {
-                Some(Verdict::Decided(outcome)) => Ok(*outcome),
+            match batch.reply().await?.verdict(place)? {
+                Verdict::Decided(outcome) => Ok(outcome),
                 _ => Err(Unavailable),
             }
         }
@@ -208,7 +265,7 @@ impl Client {
         let parts = Vec::from_iter(tickets.chunks(most).map(|tickets| {
             let sender = || {
                 let state = self.0.clone();
-                async move |request| state.ask(request).await
+                (Route::Direct, async move |request| state.ask(request).await)
             };
             let is_full = |it: &Ask| it.0.len() + tickets.len() > most;
             let batch = self.0.questions.open(&self.0.host, is_full, sender);
@@ -264,13 +321,40 @@ impl Client {
     }
 
     pub(super) fn appends(&self) -> Rc<Batch<Appends>> {
+        self.appends_with_room(0, 0)
+    }
+
+    /// Adds a batch that has been forwarded to this client's own, and returns its part of the outcome.
+    pub(super) fn join_appends(
+        &self,
+        other: Appends,
+    ) -> impl Future<Output = Result<Appended, Unavailable>> + use<> {
+        let batch = self.appends_with_room(other.items(), other.carried_bytes());
+        let (places, earlier_spares) = batch.add(|it| {
+            let (earlier, earlier_spares) = (it.proposals.len(), it.spares);
+            it.join(other);
+            (earlier..it.proposals.len(), earlier_spares)
+        });
+        async move {
+            let all = batch.reply().await?;
+            Ok(Appended {
+                verdicts: all.verdicts.get(places).ok_or(Unavailable)?.to_vec(),
+                spares: all.spares.after(earlier_spares),
+                position: all.position,
+            })
+        }
+    }
+
+    fn appends_with_room(&self, items: usize, carried_bytes: usize) -> Rc<Batch<Appends>> {
         let sender = || {
-            let state = self.0.clone();
-            async move |appends| state.append(appends).await
+            let (state, route) = (self.0.clone(), self.0.route());
+            let send = async move |appends| state.append(appends, route).await;
+            (route, send)
         };
         let is_full = |it: &Appends| {
-            it.proposals.len() + it.conflicts >= self.most_items()
-                || it.carried_bytes() >= self.0.host.limits().piece_bytes
+            it.items() + items >= self.most_items()
+                || it.carried_bytes() + carried_bytes >= self.0.host.limits().piece_bytes
+                || it.spares >= MAX_TIMESTAMPS_IN_A_BATCH
         };
         self.0.appends.open(&self.0.host, is_full, sender)
     }
@@ -282,14 +366,33 @@ impl Client {
 }
 
 impl State {
-    async fn append(&self, appends: Appends) -> Result<Vec<Verdict>, Unavailable> {
-        let sent = Cell::new(self.host.now());
-        let spares = self.spares.borrow().wanted(sent.get());
+    async fn append(&self, mut appends: Appends, route: Route) -> Result<Appended, Unavailable> {
+        let (sent, spares) = (Cell::new(self.host.now()), self.wanted_spares(route));
+        let others_spares = appends.spares;
+        appends.spares += spares.count();
+        let appended = match route {
+            Route::Forwarded => self.forward_appends(appends).await?,
+            _ => Box::pin(self.send_appends(appends, &sent)).await?,
+        };
+        let own_spares = appended.spares.after(others_spares);
+        self.note_position(appended.position);
+        self.links.note_oracle_time(own_spares.first.timestamp);
+        self.note_term(own_spares.first.generation, own_spares);
+        (self.spares.borrow_mut()).refill(own_spares, spares, sent.get());
+        Ok(appended)
+    }
+
+    /// Sets `sent` to the time of each attempt.
+    async fn send_appends(
+        &self,
+        appends: Appends,
+        sent: &Cell<Instant>,
+    ) -> Result<Appended, Unavailable> {
         let decide = Decide {
             proposals: appends.proposals,
             positions: Vec::from_iter(appends.positions),
             watermark: appends.watermark,
-            spares,
+            spares: appends.spares,
             receipt: 0,
             seen: self.seen(),
         };
@@ -304,17 +407,17 @@ impl State {
             self.decide(primary, &request).await
         };
         let (mut decided, generation) = self.ask_primary(ask).await?;
-        self.note_position(decided.position);
-        self.links.note_oracle_time(decided.spares.first.timestamp);
-        self.note_term(generation, decided.spares);
         decided.spares.first.generation = generation;
-        (self.spares.borrow_mut()).refill(decided.spares, spares, sent.get());
         for verdict in &mut decided.verdicts {
             if let Verdict::OtherEpoch(stamp) = verdict {
                 stamp.generation = generation;
             }
         }
-        Ok(decided.verdicts)
+        Ok(Appended {
+            verdicts: decided.verdicts,
+            spares: decided.spares,
+            position: decided.position,
+        })
     }
 
     /// The syncs of the primary and one standby commit the entry, and the client hears of both in

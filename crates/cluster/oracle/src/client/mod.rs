@@ -8,6 +8,7 @@ mod batches;
 mod carried;
 mod continuity;
 mod decisions;
+mod gateway;
 mod regions;
 mod spares;
 
@@ -20,12 +21,14 @@ use futures_lite::future::or;
 use multiraft::Position;
 use rpc::{CallError, Link, Links};
 
-use self::batches::{Batches, Gathered};
+use self::batches::{Batches, Gathered, Route};
 pub use self::continuity::Continuation;
 use self::decisions::Appends;
+use self::gateway::Member;
+pub use self::gateway::{Gateway, GatewayInbox};
 use self::regions::{DISTANT_GRACE, first_of};
 pub use self::spares::SPARE_LIFE;
-use self::spares::Spares;
+use self::spares::{Spares, Wanted};
 use crate::lineage::{LatestTerm, PrimaryId, TermId};
 use crate::protocol::{
     Ask, ChangeCatalog, Grant, LeapCatalog, Refusal, Reply, Second, Share, Timestamps,
@@ -77,15 +80,20 @@ struct State {
     /// How many rows the primary last said that it wants. It is asked only once a caller has wondered,
     /// since it cannot say before cluster version 8.
     share: Cell<Option<Share>>,
+    /// Present if it may forward its batches to a [`gateway`].
+    gateway: OnceCell<Member>,
+    /// Whether other threads forward their batches to this one.
+    is_gateway: Cell<bool>,
 }
 
-/// How many timestamps a batch asks for. The reply is the first.
+/// How many timestamps a batch asks for.
 #[derive(Default)]
 struct Count(u32);
 
 impl Gathered for Count {
     const MAX_IN_FLIGHT: usize = 2;
-    type Reply = Stamp;
+    const AT_A_GATEWAY: (usize, Duration) = (2, Duration::ZERO);
+    type Reply = Grant;
 }
 
 impl Client {
@@ -108,6 +116,8 @@ impl Client {
             issuer: Cell::default(),
             crossing_time: Cell::default(),
             share: Cell::default(),
+            gateway: OnceCell::new(),
+            is_gateway: Cell::default(),
         }))
     }
 
@@ -135,14 +145,24 @@ impl Client {
     /// A timestamp above all that were issued, to anyone, before this call.
     /// It is asked for now, whether or not the future is polled.
     pub fn now(&self) -> impl Future<Output = Result<Stamp, Unavailable>> + use<> {
+        let grant = self.timestamps(1);
+        async move { Ok(grant.await?.first) }
+    }
+
+    /// The same for `count` consecutive ones.
+    fn timestamps(&self, count: u32) -> impl Future<Output = Result<Grant, Unavailable>> + use<> {
         let sender = || {
-            let state = self.0.clone();
-            async move |Count(count)| state.timestamps(count).await
+            let (state, route) = (self.0.clone(), self.0.route());
+            let send = async move |Count(count)| state.timestamps(count, route).await;
+            (route, send)
         };
-        let is_full = |it: &Count| it.0 == MAX_TIMESTAMPS_IN_A_BATCH;
+        let is_full = |it: &Count| it.0 + count > MAX_TIMESTAMPS_IN_A_BATCH;
         let batch = self.0.timestamps.open(&self.0.host, is_full, sender);
-        let place = batch.add(|Count(count)| std::mem::replace(count, *count + 1));
-        async move { Ok(batch.reply().await?.plus(place)) }
+        let mut place = batch.add(|Count(sum)| std::mem::replace(sum, *sum + count));
+        if self.0.is_gateway.get() && base::planted!("give-forwarded-batches-one-timestamp") {
+            place = 0;
+        }
+        async move { Ok(batch.reply().await?.after(place)) }
     }
 
     /// A timestamp that nobody else has, issued not long ago. Under load it costs no round trip.
@@ -218,24 +238,41 @@ impl Client {
 }
 
 impl State {
-    /// Returns the first of `count`.
-    async fn timestamps(&self, count: u32) -> Result<Stamp, Unavailable> {
-        let spares = self.spares.borrow().wanted(self.host.now());
-        let fetch = async |primary: &Link| self.fetch(primary, count + spares).await;
-        let (grant, generation) = self.ask_primary(fetch).await?;
-        self.note_term(generation, grant);
-        let first = Stamp {
-            generation,
-            ..grant.first
+    /// That of a batch of timestamps or of decisions which is begun now.
+    fn route(&self) -> Route {
+        match self.is_gateway.get() {
+            true => Route::FromGateway,
+            false if self.should_forward() => Route::Forwarded,
+            false => Route::Direct,
+        }
+    }
+
+    fn wanted_spares(&self, route: Route) -> Wanted {
+        (self.spares.borrow()).wanted(self.host.now(), route == Route::Forwarded)
+    }
+
+    async fn timestamps(&self, count: u32, route: Route) -> Result<Grant, Unavailable> {
+        let spares = self.wanted_spares(route);
+        let total = count + spares.count();
+        let grant = if route == Route::Forwarded {
+            self.forward_timestamps(total).await?
+        } else {
+            let fetch = async |primary: &Link| self.fetch(primary, total).await;
+            let (mut grant, generation) = Box::pin(self.ask_primary(fetch)).await?;
+            grant.first.generation = generation;
+            grant
         };
-        let rest = Grant {
-            first: first.plus(count),
-            ..grant
-        };
-        self.spares
-            .borrow_mut()
-            .refill(rest, spares, self.host.now());
-        Ok(first)
+        self.note_term(grant.first.generation, grant);
+        (self.spares.borrow_mut()).refill(grant.after(count), spares, self.host.now());
+        Ok(grant)
+    }
+
+    fn ask_first(&self, oracle: &Address) {
+        if self.primary.borrow().address() != oracle
+            && let Some(link) = (self.oracles.borrow().iter()).find(|it| it.address() == oracle)
+        {
+            self.primary.replace(link.clone());
+        }
     }
 
     fn seen(&self) -> Option<TermId> {

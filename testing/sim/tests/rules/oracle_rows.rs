@@ -69,6 +69,8 @@ async fn restart_oracles(bank: &Bank<'_>) {
         oracle.crash();
         oracle.start();
     }
+    // Replicas can agree before they have elected a primary.
+    bank.now().await;
     bank.settled().await;
 }
 

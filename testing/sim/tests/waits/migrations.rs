@@ -88,6 +88,21 @@ fn a_write_that_has_missed_a_new_index_is_not_looked_for_in_it() {
     });
 }
 
+/// The writer's snapshot cannot move, since it has been shown its timestamp.
+#[test]
+fn a_missing_table_is_a_conflict_only_if_that_table_has_been_created_since() {
+    for (created, expected) in [("another", "42P01"), ("wanted", "40001")] {
+        tell(SCHEMA, async |pair| {
+            pair.second("BEGIN; SELECT ledgerline.snapshot_timestamp()")
+                .await;
+            pair.second("INSERT INTO t VALUES (9, 9)").await;
+            pair.first(&format!("CREATE TABLE {created} (id serial PRIMARY KEY)"))
+                .await;
+            assert_eq!(pair.second("INSERT INTO wanted VALUES (1)").await, expected);
+        });
+    }
+}
+
 #[test]
 fn an_index_that_has_gone_is_not_said_to_be_of_the_wrong_kind() {
     for change in ["DROP INDEX i", "TRUNCATE t"] {

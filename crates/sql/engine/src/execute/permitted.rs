@@ -10,6 +10,7 @@ use types::SqlError;
 
 use super::{Executor, Parameters};
 use crate::authorization::Planned;
+use crate::session::definition_fence::Subject;
 use crate::{Failure, SessionState};
 
 /// A plan that its session may now run.
@@ -119,7 +120,13 @@ impl Executor {
         let (catalogs, draft) = (&self.catalogs, &session_state.draft);
         if let Some(txn) = txn.as_live_mut()
             && session_state.must_hold_to_fence(&plan, txn)
-            && Box::pin(session_state.hold_to_fence(Some(&plan), may_replan, catalogs, txn)).await?
+            && Box::pin(session_state.hold_to_fence(
+                Subject::Plan(&plan),
+                may_replan,
+                catalogs,
+                txn,
+            ))
+            .await?
                 == Admission::PlanAgain
         {
             return Ok(None);

@@ -13,6 +13,16 @@ use types::{SqlError, SqlState};
 
 use crate::{Failure, SessionState};
 
+/// What is held to a fence.
+#[derive(Clone, Copy)]
+pub(crate) enum Subject<'a> {
+    Plan(&'a Plan),
+    /// A statement that could not be bound, with this error.
+    Unbound(&'a SqlError),
+    /// Something that any definition might bear on.
+    Unknown,
+}
+
 impl SessionState {
     /// Whether `plan` must be [held to the fence](Self::hold_to_fence). That takes a timestamp,
     /// which a read would take anyway. So a mere lock is spared it, and so is a writer, since its
@@ -25,11 +35,10 @@ impl SessionState {
             && (it.reads_definitions || !(plan.used.is_empty() || only_locks || writes()))
     }
 
-    /// `plan` is `None` for a statement that could not be bound, which any definition might put right.
     /// `may_replan` is false in a routine that must keep to its caller's catalog.
     pub(crate) async fn hold_to_fence(
         &self,
-        plan: Option<&Plan>,
+        subject: Subject<'_>,
         may_replan: bool,
         catalogs: &Catalogs,
         txn: &mut Transaction,
@@ -43,9 +52,11 @@ impl SessionState {
             catalogs.committed(database, &later).await?,
         );
         let is_all_alike = || then.is_like(&now);
-        let verdict = match plan {
-            Some(_) if !(self.draft.borrow()).is_behind(later.catalog_epoch(), txn) => Ok(()),
-            Some(plan) => {
+        let verdict = match subject {
+            Subject::Plan(_) if !(self.draft.borrow()).is_behind(later.catalog_epoch(), txn) => {
+                Ok(())
+            }
+            Subject::Plan(plan) => {
                 let now = self.draft.borrow().over(&now);
                 let needs = plan.permit.needs();
                 needs.resolved.iter().try_for_each(|(oid, it)| {
@@ -55,13 +66,14 @@ impl SessionState {
                     }
                 })
             }
-            None if is_all_alike() => Ok(()),
-            None => Err(Failure::concurrent_definition(None)),
+            Subject::Unbound(error) if is_still_missing(error, &then, &now) => Ok(()),
+            _ if is_all_alike() => Ok(()),
+            _ => Err(Failure::concurrent_definition(None)),
         };
         // A reader of the system catalogs moves if it can. Otherwise its lookups are checked at its end.
         let had_better_move = || {
             may_replan
-                && plan.is_some_and(|it| it.plan_context.reads_definitions)
+                && matches!(subject, Subject::Plan(it) if it.plan_context.reads_definitions)
                 && !is_all_alike()
         };
         if verdict.is_ok() && !had_better_move() {
@@ -84,8 +96,9 @@ impl SessionState {
         if failure.cause != crate::Cause::Refused {
             return Err(failure);
         }
+        let unbound = Subject::Unbound(&failure.error);
         if txn.is_behind_a_fence()
-            && self.hold_to_fence(None, true, catalogs, txn).await? == Admission::PlanAgain
+            && self.hold_to_fence(unbound, true, catalogs, txn).await? == Admission::PlanAgain
         {
             return Ok(());
         }
@@ -121,6 +134,15 @@ impl SessionState {
             reader.mark_stale(staleness_of(&failure));
         }
     }
+}
+
+/// Whether `error` says that a relation does not exist, and all that is new since `then` has other names.
+fn is_still_missing(error: &SqlError, then: &Catalog, now: &Catalog) -> bool {
+    let is_unchanged = |old: &Object| now.object(old.oid()).as_ref() == Some(old);
+    error.state == SqlState::UNDEFINED_TABLE
+        && then.cluster() == now.cluster()
+        && then.objects().all(is_unchanged)
+        && !now.objects().any(|it| may_prevent(error, it, then))
 }
 
 /// Whether a statement that got `error` in the catalog `then` might be bound, given `object` as it is now.

@@ -9,6 +9,7 @@ use coordinator::{Isolation, Transaction};
 use smallvec::SmallVec;
 use types::{Operation, Service, SqlError, SqlState, Type, Value};
 
+use super::definition_fence::Subject;
 use super::guess::Guess;
 use super::speculation::SpeculationState;
 use super::{Block, Session, Templated, show};
@@ -222,7 +223,8 @@ impl Session {
             // Arguments are part of no running statement that would note their lookups.
             let (executor, session_state) = (self.engine.executor(), &self.session_state);
             session_state.advance_snapshot(executor, txn).await?;
-            Box::pin(session_state.hold_to_fence(None, true, &executor.catalogs, txn)).await?;
+            Box::pin(session_state.hold_to_fence(Subject::Unknown, true, &executor.catalogs, txn))
+                .await?;
             names = self.names().await?;
             arguments = binder::arguments(execute, &statement.description, &names);
         }

@@ -44,6 +44,23 @@ Sharing timestamps gains `interactive` nothing beyond the noise, since the data 
   a few busy coordinators could have driven timestamps ahead of the clock.
 - **The spacing needs no timer.** Each call that joins a batch looks at the clock, and the timer remains for when none does.
 
+## Polling by the sum of idle time
+
+The same counters showed client threads asleep before most of their turns, on a machine that was half idle. The kernel often wakes a client's own thread on the core of the thread that has just answered it.
+That thread has then waited to run, and [could poll only if it found an idle core](wake-ups.md#chosen). It had to claim one afresh every 50 ms, and only a core that was three quarters idle counted.
+Threads that sleep are woken now here and now there, so few cores were.
+
+Idle time is now added up over all cores, and a thread that polls already goes on while that comes to one core.
+
+| thousands a second | the old rule | the new |
+|---|---|---|
+| sysbench `oltp_read_write`, 64, with the gateway | 2.28 | 2.96 |
+| `interactive`, 64, without it | 18.3 | 19.0 |
+| `interactive`, 256, without it | 27.1 | 28.7 |
+| `idempotent`, 1,024 | 100.5 | 103.2. With no polling at all, 100.6 |
+
+The two `interactive` rows also had a change to the loop itself, which gained nothing alone.
+
 ## What gained nothing beside it
 
 | tried | `interactive`, 64 |

@@ -7,7 +7,7 @@
 //! | condition | judged by |
 //! |---|---|
 //! | it is busy | most of its recent pauses were short, and it has had no lull for a while |
-//! | a core can be spared | it has hardly waited to run, or [some core is idle](crate::idle_cores) |
+//! | a core can be spared | it has hardly waited to run, or [a core's worth of time is idle](crate::idle_cores) |
 //! | its container can afford it | the control group's [quota](crate::quota) |
 //!
 //! See journal/wake-ups.md.
@@ -99,7 +99,12 @@ impl Poller {
             (waiting <= running * MAX_WAITING_RATIO, running)
         });
         // Some kernels pack threads that sleep on a few cores, and spread them only once they poll.
-        (has_own_core || idle_cores::claim_one()) && quota::affords(polled, polled + 1.0 - running)
+        let is_core_spare = has_own_core
+            || match self.may_poll {
+                true => idle_cores::is_any_left(),
+                false => idle_cores::claim_one(),
+            };
+        is_core_spare && quota::affords(polled, polled + 1.0 - running)
     }
 }
 

@@ -118,15 +118,10 @@ impl Executor {
         txn: &mut dyn Txn,
     ) -> Result<Option<Permitted>, Failure> {
         let (catalogs, draft) = (&self.catalogs, &session_state.draft);
+        let subject = Subject::Plan(&plan);
         if let Some(txn) = txn.as_live_mut()
             && session_state.must_hold_to_fence(&plan, txn)
-            && Box::pin(session_state.hold_to_fence(
-                Subject::Plan(&plan),
-                may_replan,
-                catalogs,
-                txn,
-            ))
-            .await?
+            && Box::pin(session_state.hold_to_fence(subject, may_replan, catalogs, txn)).await?
                 == Admission::PlanAgain
         {
             return Ok(None);

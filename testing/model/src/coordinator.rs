@@ -204,8 +204,8 @@ impl State {
             Action::Validate(_) => Awaited::Validation,
             Action::Lend => Awaited::Borrowers,
             Action::AskToCommit => {
-                if !me.decisions.contains(&commit.decision()) {
-                    me.decisions.push(commit.decision());
+                if !me.decisions.contains(commit.decision()) {
+                    me.decisions.push(commit.decision().clone());
                 }
                 Awaited::Verdict
             }

@@ -9,6 +9,7 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use base::network::Outgoing;
@@ -27,7 +28,8 @@ const MAX_QUEUED_BYTES: usize = 128 << 20;
 const BACKLOGS_IN_LARGEST: usize = 64;
 /// A wide reply that calls for a longer rest was held up by something other than its width.
 const MAX_REST: Duration = Duration::from_millis(200);
-const NEW_FRAME_BYTES: usize = 2 << 10;
+/// A new frame has room for twice what the last one held, within these bounds. To grow is to be copied.
+const NEW_FRAME_BYTES: RangeInclusive<usize> = 2 << 10..=64 << 10;
 /// A reply is wide if it is longer than this, which is more than a page of ordinary rows.
 pub const WIDE_BYTES: usize = 2 << 20;
 
@@ -36,6 +38,7 @@ pub struct Outbox {
     generation: LatestGeneration,
     frames: SharedCell<VecDeque<(Generation, Vec<u8>)>>,
     queued_bytes: Cell<usize>,
+    last_frame_bytes: Cell<usize>,
     /// Each is a frame of its own.
     wide_replies: SharedCell<VecDeque<(Generation, Vec<u8>)>>,
     /// The least time between two frames that carry relayed parcels. It takes the place of any other pacing.
@@ -51,6 +54,7 @@ impl Outbox {
             generation,
             frames: SharedCell::default(),
             queued_bytes: Cell::default(),
+            last_frame_bytes: Cell::default(),
             wide_replies: SharedCell::default(),
             spacing: Cell::default(),
             filled: Signal::default(),
@@ -69,7 +73,9 @@ impl Outbox {
             .back()
             .is_none_or(|(of, frame)| *of != generation || frame.len() >= full_bytes)
         {
-            let mut frame = Vec::with_capacity(NEW_FRAME_BYTES);
+            let (least, most) = NEW_FRAME_BYTES.into_inner();
+            let mut frame =
+                Vec::with_capacity((2 * self.last_frame_bytes.get()).clamp(least, most));
             frame.resize(HEADER_BYTES, 0);
             frames.push_back((generation, frame));
         }
@@ -142,6 +148,7 @@ impl Outbox {
                 endpoint.seal(&mut frame, generation);
                 connection.send(&frame).await?;
                 let sent = frame.len() - HEADER_BYTES;
+                self.last_frame_bytes.set(sent);
                 self.queued_bytes.update(|sum| sum - sent);
                 self.drained.notify();
             }

@@ -13,6 +13,9 @@ use tokio::sync::{Semaphore, oneshot};
 use crate::frame::MAX_CHEAP_BODY_BYTES;
 use crate::{CallError, Request};
 
+/// So many replies' records are prefetched together.
+const PREFETCHED: usize = 16;
+
 type Body = Result<Bytes, CallError>;
 
 /// What a caller knows one of its calls by. It is never sent.
@@ -42,14 +45,22 @@ impl<R> Default for Replies<R> {
 }
 
 impl<R: Request> Replies<R> {
-    /// Hands `take` each reply, in the order of their arrival, for ever.
-    pub async fn for_each(&self, mut take: impl FnMut(Tag, Result<R::Reply, CallError>)) {
+    /// Hands `take` each reply, in the order of their arrival, for ever. `prefetch` is shown each tag a little earlier.
+    pub async fn for_each(
+        &self,
+        prefetch: impl Fn(Tag),
+        mut take: impl FnMut(Tag, Result<R::Reply, CallError>),
+    ) {
         let (Queue { arrived, filled }, mut batch) = (&*self.0, Vec::new());
         loop {
             filled.wait_until(|| !arrived.borrow().is_empty()).await;
             batch = arrived.replace(batch);
-            for (tag, body) in batch.drain(..) {
-                take(tag, decode::<R>(body));
+            let mut left = batch.drain(..);
+            while left.len() > 0 {
+                (left.as_slice().iter().take(PREFETCHED)).for_each(|(tag, _)| prefetch(*tag));
+                for (tag, body) in left.by_ref().take(PREFETCHED) {
+                    take(tag, decode::<R>(body));
+                }
             }
         }
     }

@@ -240,14 +240,14 @@ impl Commit {
     }
 
     /// What to send for [`Action::AskToCommit`].
-    pub fn decision(&self) -> Decision {
-        self.decision.clone()
+    pub fn decision(&self) -> &Decision {
+        &self.decision
     }
 
     /// What to give out for [`Action::Lend`].
     pub fn loan(&self) -> Loan {
         assert_eq!(self.phase, Phase::Lending, "{:?}", self.txn);
-        Loan(self.decision())
+        Loan(self.decision.clone())
     }
 
     /// What its shards may be told if the coordinator lets go of it now, which it may at any time.

@@ -115,7 +115,7 @@ pub fn ask_to_commit(
     oracle: &oracle::Client,
     commit: &Commit,
 ) -> impl Future<Output = Event> + use<> {
-    let (verdict, oracle) = (oracle.decide(commit.decision()), oracle.clone());
+    let (verdict, oracle) = (oracle.decide_borrowed(commit.decision()), oracle.clone());
     async move { event_of(&oracle, verdict.await) }
 }
 

@@ -19,9 +19,9 @@ use crate::draws::DrawQueue;
 use crate::gathering::Gathering;
 use crate::{Coordinator, Timeouts, WriteSet};
 
-type WayBack = mpsc::UnboundedSender<Vec<(Job, Outcome)>>;
+type WayBack = mpsc::UnboundedSender<Vec<(Box<Job>, Outcome)>>;
 
-type WayIn = mpsc::UnboundedSender<(Vec<Job>, WayBack)>;
+type WayIn = mpsc::UnboundedSender<(Vec<Box<Job>>, WayBack)>;
 
 /// It holds at most one transaction for each client.
 #[derive(Clone)]
@@ -44,8 +44,8 @@ pub struct FirstCommitQueue(Arc<OnceLock<Entrances>>);
 
 /// Where one thread hands in its transactions.
 pub struct Lanes {
-    usual: Rc<Gathering<Job>>,
-    of_waves: Rc<Gathering<Job>>,
+    usual: Rc<Gathering<Box<Job>>>,
+    of_waves: Rc<Gathering<Box<Job>>>,
 }
 
 impl Coordinator {
@@ -54,7 +54,7 @@ impl Coordinator {
         let (commits, mut handed_in) = mpsc::unbounded_channel();
         let own = Entrances {
             commits,
-            draws: self.draw_queue(),
+            draws: self.open_draw_queue(),
             crowds: self.0.waves.crowds(),
         };
         let first = first.0.get_or_init(|| own.clone()).clone();
@@ -76,7 +76,7 @@ impl Coordinator {
                     threads.len() - 1
                 });
                 let now = host.now();
-                WriteSet::prefetch_all(jobs.iter().map(|it| &it.write_set));
+                Job::prefetch_all(jobs.iter().map(|it| &**it));
                 for job in jobs {
                     let outcomes = threads[thread].1.clone();
                     pending.admit(Queued { job, outcomes }, now);
@@ -88,7 +88,7 @@ impl Coordinator {
 
     /// From now on, hands this thread's blind transactions to `commit_queue`.
     pub fn use_commit_queue(&self, commit_queue: CommitQueue) {
-        self.0.draw_queue.replace(Some(commit_queue.own.draws));
+        self.use_draw_queue(commit_queue.own.draws);
         let (way_back, mut came_back): (WayBack, _) = mpsc::unbounded_channel();
         let lane = |way_in: WayIn| {
             let way_back = way_back.clone();
@@ -102,12 +102,19 @@ impl Coordinator {
         }));
         self.0.host.spawn(async move {
             while let Some(outcomes) = came_back.recv().await {
-                WriteSet::prefetch_all(outcomes.iter().map(|it| &it.0.write_set));
+                Job::prefetch_all(outcomes.iter().map(|it| &*it.0));
                 for (job, outcome) in outcomes {
                     let _client_left = job.answer.send(outcome);
                 }
             }
         });
+    }
+
+    /// Gives this thread a commit queue of its own, if it has been told of none.
+    pub(crate) fn commit_here_unless_told(&self) {
+        if self.0.jobs.borrow().is_none() {
+            self.use_commit_queue(self.open_commit_queue(&FirstCommitQueue::default()));
+        }
     }
 
     /// Commits what a speculative transaction has gathered. Drop this, and the outcome is unknown.
@@ -120,20 +127,18 @@ impl Coordinator {
             };
             write_set.close_change_log(number, &self.0.host);
         }
-        if self.0.jobs.borrow().is_none() {
-            self.use_commit_queue(self.open_commit_queue(&FirstCommitQueue::default()));
-        }
+        self.commit_here_unless_told();
         let (answer, outcome) = oneshot::channel();
         let lane = match self.0.jobs.borrow().as_ref().expect("it has a queue") {
             lanes if write_set.is_in_a_wave() => lanes.of_waves.clone(),
             lanes => lanes.usual.clone(),
         };
-        lane.send(Job {
+        lane.send(Box::new(Job {
             write_set,
             timeouts,
             observer: Observer::current(),
             answer,
-        });
+        }));
         match outcome.await {
             Ok(outcome) => outcome,
             // The process is ending. No statement may be answered, since any of them may have failed.

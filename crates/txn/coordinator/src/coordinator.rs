@@ -14,7 +14,7 @@ use crate::acks::Acks;
 use crate::blind::Waves;
 use crate::change_log::LogNumbers;
 use crate::commit_queue::Lanes;
-use crate::draws::DrawQueue;
+use crate::draws::DrawLane;
 use crate::holds::Holds;
 use crate::{Interruption, TxnError};
 
@@ -52,7 +52,8 @@ pub struct Shared {
     pub jobs: SharedCell<Option<Lanes>>,
     pub(crate) waves: Waves,
     pub(crate) log_numbers: LogNumbers,
-    pub(crate) draw_queue: SharedCell<Option<DrawQueue>>,
+    /// The draws that are about to go to that queue too.
+    pub(crate) draw_lane: SharedCell<Option<Rc<DrawLane>>>,
     /// The slots in which each running transaction may hold locks or watches.
     pub writers: SharedCell<HashMap<TxnId, Vec<SlotRange>>>,
     pub(crate) acks: SharedCell<Acks>,
@@ -76,7 +77,7 @@ impl Coordinator {
             jobs: SharedCell::default(),
             waves: Waves::default(),
             log_numbers: LogNumbers::default(),
-            draw_queue: SharedCell::default(),
+            draw_lane: SharedCell::default(),
             writers: SharedCell::default(),
             acks: SharedCell::default(),
         });

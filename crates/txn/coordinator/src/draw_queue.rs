@@ -3,6 +3,8 @@
 //! A draw never joins a request that has left, or its numbers could be older than its call. Outside a
 //! wave, only draws from the very same sequences share requests, so none waits for a shard that it does not need.
 
+use std::rc::Rc;
+
 use base::{Timestamp, TxnId};
 use futures_lite::future::or;
 use futures_util::future::try_join_all;
@@ -10,7 +12,10 @@ use smallvec::smallvec;
 use tokio::sync::{mpsc, oneshot};
 use types::sequence::Run;
 
-use crate::draws::{Additions, Dating, DrawQueue, Drawn, Job, Request, Share, Wants};
+use crate::draws::{
+    Additions, Dating, DrawLane, DrawQueue, Drawn, Job, Request, Share, Wants, WayBack,
+};
+use crate::gathering::Gathering;
 use crate::{Coordinator, Counter, Rank, TxnError};
 
 const MAX_MERGED: usize = 256;
@@ -41,11 +46,13 @@ impl Coordinator {
         additions: Additions,
     ) -> Result<Drawn, TxnError> {
         let (answer, drawn) = oneshot::channel();
-        let _closed = self.draw_queue().0.send(Request::Draw(Job {
+        let lane = self.draw_lane();
+        lane.requests.send(Request::Draw(Job {
             wants,
             dating,
             additions,
             answer,
+            way_back: lane.way_back.clone(),
         }));
         match drawn.await {
             Ok(drawn) => drawn,
@@ -56,35 +63,59 @@ impl Coordinator {
 
     /// For a member of a wave that gives up its numbers.
     pub fn leave_wave(&self, rank: Rank) {
-        let _closed = self.draw_queue().0.send(Request::Leave(rank));
+        self.draw_lane().requests.send(Request::Leave(rank));
     }
 
-    /// That of the thread which commits for this one, or else its own.
-    pub(crate) fn draw_queue(&self) -> DrawQueue {
-        let open = || {
-            let (queue, jobs) = mpsc::unbounded_channel();
-            self.0.host.spawn(self.clone().merge_draws(jobs));
-            DrawQueue(queue)
-        };
-        (self.0.draw_queue.borrow_mut().get_or_insert_with(open)).clone()
+    /// Starts drawing, on this thread, for whatever is put in the queue.
+    pub(crate) fn open_draw_queue(&self) -> DrawQueue {
+        let (queue, requests) = mpsc::unbounded_channel();
+        self.0.host.spawn(self.clone().merge_draws(requests));
+        DrawQueue(queue)
     }
 
-    async fn merge_draws(self, mut queue: mpsc::UnboundedReceiver<Request>) {
-        let mut requests = Vec::new();
-        while queue.recv_many(&mut requests, MAX_MERGED).await > 0 {
-            self.sort_out(&mut requests);
-            if let Some(round) = self.0.router.round().filter(|_| queue.len() < MAX_MERGED) {
+    /// From now on, hands this thread's draws to `queue`. A turn's draws cross together, and so do a merge's answers.
+    pub(crate) fn use_draw_queue(&self, queue: DrawQueue) {
+        let (way_back, mut came_back): (WayBack, _) = mpsc::unbounded_channel();
+        let requests = Gathering::start(&self.0.host, move |it| drop(queue.0.send(it)));
+        (self.0.draw_lane).replace(Some(Rc::new(DrawLane { requests, way_back })));
+        let this = self.clone();
+        self.0.host.spawn(async move {
+            while let Some(answers) = came_back.recv().await {
+                for (job, drawn) in answers {
+                    if let Err(Ok(unwanted)) = job.answer.send(drawn) {
+                        unwanted.rank.inspect(|rank| this.leave_wave(*rank));
+                    }
+                }
+            }
+        });
+    }
+
+    fn draw_lane(&self) -> Rc<DrawLane> {
+        self.commit_here_unless_told();
+        (self.0.draw_lane.borrow().clone()).expect("it has a queue")
+    }
+
+    async fn merge_draws(self, mut queue: mpsc::UnboundedReceiver<Vec<Request>>) {
+        while let Some(mut requests) = queue.recv().await {
+            while requests.len() < MAX_MERGED
+                && let Ok(more) = queue.try_recv()
+            {
+                requests.extend(more);
+            }
+            let is_behind = requests.len() >= MAX_MERGED;
+            self.sort_out(requests);
+            if let Some(round) = self.0.router.round().filter(|_| !is_behind) {
                 self.0.host.sleep(round / MERGES_IN_A_ROUND).await;
             }
         }
     }
 
     /// Draws at once for those that need no wave.
-    fn sort_out(&self, requests: &mut Vec<Request>) {
+    fn sort_out(&self, requests: Vec<Request>) {
         let (now, crowds) = (self.0.host.now(), self.0.waves.crowds());
         let (crowds, mut jobs) = (crowds.lock(), Vec::with_capacity(requests.len()));
         let mut for_waves = Vec::new();
-        for request in requests.drain(..) {
+        for request in requests {
             match request {
                 Request::Draw(job) if !crowds.bar(&job.additions, now) => jobs.push(job),
                 request => for_waves.push(request),
@@ -92,11 +123,13 @@ impl Coordinator {
         }
         drop(crowds);
         self.draw_for_each(jobs);
+        if let Some(first) = self.0.waves.elsewhere().filter(|_| !for_waves.is_empty()) {
+            return drop(first.0.send(for_waves));
+        }
         for request in for_waves {
-            match (self.0.waves.elsewhere(), request) {
-                (Some(first), request) => drop(first.0.send(request)),
-                (None, Request::Draw(job)) => self.join_wave(job),
-                (None, Request::Leave(rank)) => self.0.waves.note_ended(rank),
+            match request {
+                Request::Draw(job) => self.join_wave(job),
+                Request::Leave(rank) => self.0.waves.note_ended(rank),
             }
         }
     }
@@ -137,16 +170,18 @@ impl Coordinator {
             let ranks = (0..jobs.len()).filter_map(rank_at);
             return ranks.for_each(|rank| self.0.waves.note_ended(rank));
         };
-        for (place, Job { wants, answer, .. }) in jobs.into_iter().enumerate() {
+        let answers = jobs.into_iter().enumerate().map(|(place, job)| {
             let rank = rank_at(place);
             let own = all.as_mut().map(|all| Drawn {
                 rank,
-                ..all.deal(&totals, &wants, is_alone)
+                ..all.deal(&totals, &job.wants, is_alone)
             });
-            if answer.send(own.map_err(|error| error.clone())).is_err() || all.is_err() {
+            if own.is_err() {
                 rank.inspect(|rank| self.0.waves.note_ended(*rank));
             }
-        }
+            (job, own.map_err(|error| error.clone()))
+        });
+        send_back(answers);
     }
 
     async fn draw_together(&self, wants: &Wants, dating: Dating) -> Result<Drawn, TxnError> {
@@ -164,6 +199,23 @@ impl Coordinator {
             since: recent.map_or(Timestamp::ZERO, |it| it.timestamp),
             shares: shares.collect(),
         })
+    }
+}
+
+/// Sends each thread one message, with its answers in their order.
+fn send_back(answers: impl Iterator<Item = (Job, Result<Drawn, TxnError>)>) {
+    let mut threads = Vec::<(WayBack, Vec<_>)>::new();
+    for (job, drawn) in answers {
+        match threads
+            .iter_mut()
+            .find(|it| it.0.same_channel(&job.way_back))
+        {
+            Some((_, answers)) => answers.push((job, drawn)),
+            None => threads.push((job.way_back.clone(), vec![(job, drawn)])),
+        }
+    }
+    for (way_back, answers) in threads {
+        let _process_ends = way_back.send(answers);
     }
 }
 

@@ -1,11 +1,14 @@
 //! What a session asks of sequences, and what it is given. The [draw queue](crate::draw_queue) does the asking.
 
+use std::rc::Rc;
+
 use base::{Key, Timestamp};
 use protocol::Receipt;
 use smallvec::SmallVec;
 use tokio::sync::{mpsc, oneshot};
 use types::sequence::{Progression, Run};
 
+use crate::gathering::Gathering;
 use crate::{AddedRows, Rank, TxnError};
 
 /// A sequence: where its position is kept, and how that moves.
@@ -63,12 +66,23 @@ pub(crate) struct Job {
     pub additions: Additions,
     pub wants: Wants,
     pub dating: Dating,
+    /// It is sent on only by the session's own thread, which each wake from another would cost a system call.
     pub answer: oneshot::Sender<Result<Drawn, TxnError>>,
+    pub way_back: WayBack,
+}
+
+/// Takes answered jobs to the thread of their sessions.
+pub(crate) type WayBack = mpsc::UnboundedSender<Vec<(Job, Result<Drawn, TxnError>)>>;
+
+/// Where one thread hands in its draws.
+pub(crate) struct DrawLane {
+    pub requests: Rc<Gathering<Request>>,
+    pub way_back: WayBack,
 }
 
 /// It holds at most two requests for each client.
 #[derive(Clone)]
-pub struct DrawQueue(pub(crate) mpsc::UnboundedSender<Request>);
+pub struct DrawQueue(pub(crate) mpsc::UnboundedSender<Vec<Request>>);
 
 impl Job {
     pub fn is_abandoned(&self) -> bool {

@@ -173,17 +173,25 @@ impl Client {
         &self,
         decision: Decision,
     ) -> impl Future<Output = Result<Verdict, Unavailable>> + use<> {
-        let Decision {
+        self.decide_borrowed(&decision)
+    }
+
+    /// The same, for a caller that keeps the decision in case it must ask again.
+    pub fn decide_borrowed(
+        &self,
+        decision: &Decision,
+    ) -> impl Future<Output = Result<Verdict, Unavailable>> + use<> {
+        let &Decision {
             ticket,
             planned,
             changes_catalog,
             above,
             gap,
-            reads,
-            watchers,
-            proxies,
-            positions,
-            carried,
+            ref reads,
+            ref watchers,
+            ref proxies,
+            ref positions,
+            ref carried,
         } = decision;
         let bytes = carried.iter().map(|it| it.rows.len()).sum::<usize>();
         if bytes.max(carried.len() * MAX_PART_OVERHEAD_BYTES) > self.max_carried_bytes() {
@@ -193,9 +201,9 @@ impl Client {
         let has_conflicts = reads.is_some() || named > 0;
         let conflicts = has_conflicts.then(|| {
             Box::new(Conflicts {
-                reads,
-                watchers,
-                proxies,
+                reads: reads.clone(),
+                watchers: watchers.clone(),
+                proxies: proxies.clone(),
             })
         });
         let clearance = above.0.saturating_sub(ticket.0.0);
@@ -208,8 +216,8 @@ impl Client {
         let batch = self.appends();
         let place = batch.add(|it| {
             it.conflicts += named;
-            it.report(&positions);
-            it.carry(&carried);
+            it.report(positions);
+            it.carry(carried);
             if gap > 0 {
                 it.gaps.resize(it.proposals.len(), 0);
                 it.gaps.push(gap);

@@ -14,6 +14,7 @@ use std::cell::Cell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use base::prefetch::prefetch;
 use base::{Instant, Key, SharedCell, TxnId};
 use commit_machine::{Action, Commit, Doubt, Ending, Loan, Premises};
 use futures_lite::future::or;
@@ -37,6 +38,8 @@ use crate::gathering::Gathering;
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// How late a deadline or a cancel may be noticed.
 const SWEEP_EVERY: Duration = Duration::from_millis(10);
+/// While a turn's commits are concluded, the record that is so many further on is prefetched.
+const PREFETCHED_AHEAD: usize = 4;
 
 type Answer = Result<Promised, Refusal>;
 
@@ -73,9 +76,11 @@ impl PendingCommits {
         });
         let this = commits.clone();
         host.spawn(async move {
-            let plain = (this.replies).for_each(|tag, it| this.note_reply::<Fused>(tag, it));
-            let marked =
-                (this.marked_replies).for_each(|tag, it| this.note_reply::<MarkedFused>(tag, it));
+            let prefetch = |tag: Tag| this.prefetch(tag.record);
+            let plain =
+                (this.replies).for_each(prefetch, |tag, it| this.note_reply::<Fused>(tag, it));
+            let marked = (this.marked_replies)
+                .for_each(prefetch, |tag, it| this.note_reply::<MarkedFused>(tag, it));
             or(plain, marked).await
         });
         commits
@@ -83,6 +88,11 @@ impl PendingCommits {
 
     fn shared(&self) -> &Shared {
         &self.coordinator.0
+    }
+
+    /// A record has left the cache since its last step, if many are pending.
+    fn prefetch(&self, record: usize) {
+        self.slab.borrow().get(record).inspect(|it| prefetch(*it));
     }
 
     pub fn admit(self: &Rc<Self>, queued: Queued, now: Instant) {
@@ -159,7 +169,12 @@ impl PendingCommits {
                 Some(link) => Call::Posted(link),
                 None => self.call_in_task(pending, route, tag),
             };
-            pending.shares.push(Share { route, call });
+            let places = pending.queued.job.write_set.echo_places_in(route.slots);
+            pending.shares.push(Share {
+                route,
+                call,
+                places,
+            });
         }
     }
 
@@ -194,6 +209,7 @@ impl PendingCommits {
             && let Some(Share {
                 route,
                 call: Call::Posted(link),
+                ..
             }) = pending.shares.get(tag.part)
         {
             if let Some(timeline) = &mut pending.timeline {
@@ -240,11 +256,7 @@ impl PendingCommits {
     fn note_all_prepared(self: &Rc<Self>, record: usize) {
         let (rank, ticket, serial) = {
             let pending = &self.slab.borrow()[record];
-            (
-                pending.queued.job.write_set.rank,
-                pending.commit.ticket(),
-                pending.serial,
-            )
+            (pending.rank, pending.commit.ticket(), pending.serial)
         };
         let Some(rank) = rank.filter(|_| !base::planted!("decide-a-wave-in-any-order")) else {
             return self.queue_for_decision(record);
@@ -284,10 +296,11 @@ impl PendingCommits {
             let commit = &self.slab.borrow()[record].commit;
             (record, ask_to_commit(&self.shared().oracle, commit))
         };
-        let answers = Vec::from_iter(records.into_iter().map(ask));
+        let answers = Vec::from_iter(records.iter().copied().map(ask));
         self.shared().host.clone().spawn(async move {
-            for (record, answer) in answers {
+            for (place, (record, answer)) in answers.into_iter().enumerate() {
                 let event = answer.await;
+                (records.get(place + PREFETCHED_AHEAD)).inspect(|it| self.prefetch(**it));
                 let action = self.slab.borrow_mut()[record].commit.step(event);
                 match action {
                     Action::Finish(ending) => self.conclude(record, ending),
@@ -310,7 +323,7 @@ impl PendingCommits {
             timeline.log(self.shared().host.now());
         }
         let echoes = pending.take_echoes();
-        let is_member = pending.queued.job.write_set.is_in_a_wave();
+        let is_member = pending.rank.is_some();
         pending.queued.answer(match ending {
             Ending::Committed(timestamp) => Ok(WriteSetCommit { timestamp, echoes }),
             Ending::Unknown => Err(WriteSetError::OutcomeUnknown(echoes)),

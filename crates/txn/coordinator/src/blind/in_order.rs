@@ -47,7 +47,7 @@ impl Coordinator {
         let writing = self.before(deadline, &timeouts.cancel, self.write_in_order(write_set));
         let (transaction, written) = writing.await??;
         let committed = transaction.commit_checked(async |_| refuse_new_schema());
-        let echoes = || written.iter().filter_map(echo_in).collect();
+        let echoes = || written.into_iter().filter_map(echo_in).collect();
         match committed.await {
             Ok(Some(timestamp)) => Ok(WriteSetCommit {
                 timestamp,

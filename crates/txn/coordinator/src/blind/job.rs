@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use base::prefetch::prefetch;
 use base::waiting::Observer;
 use tokio::sync::oneshot;
 
@@ -11,7 +12,7 @@ use crate::gathering::Gathering;
 
 pub type Outcome = Result<WriteSetCommit, WriteSetError>;
 
-/// A transaction that has been handed in.
+/// A transaction that has been handed in. It travels in a box, since it is moved a dozen times.
 pub struct Job {
     pub write_set: WriteSet,
     pub timeouts: Timeouts,
@@ -22,8 +23,17 @@ pub struct Job {
 
 /// The same, on the queue's thread.
 pub struct Queued {
-    pub job: Job,
-    pub outcomes: Rc<Gathering<(Job, Outcome)>>,
+    pub job: Box<Job>,
+    pub outcomes: Rc<Gathering<(Box<Job>, Outcome)>>,
+}
+
+impl Job {
+    /// For some that have come from another thread. Each step reads what the one before has asked for.
+    pub fn prefetch_all<'a>(all: impl Iterator<Item = &'a Self> + Clone) {
+        all.clone().for_each(prefetch);
+        all.clone().for_each(|it| prefetch(&*it.timeouts.cancel));
+        WriteSet::prefetch_all(all.map(|it| &it.write_set));
+    }
 }
 
 impl Queued {

@@ -12,6 +12,7 @@ use rpc::Link;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
+use super::Rank;
 use super::job::Queued;
 use super::proxies::{Delegated, Proxies};
 use super::timeline::Timeline;
@@ -25,6 +26,8 @@ const KEEP_ALIVE_AFTER: Duration = Duration::from_millis(100);
 pub struct PendingCommit {
     pub queued: Queued,
     pub commit: Commit,
+    /// That of its write set. This copy saves a look at memory that another thread has written.
+    pub rank: Option<Rank>,
     /// See [`protocol::Fused::seniority`].
     pub seniority: TxnId,
     /// Whether its shards may mark its rows, in place of logging them.
@@ -38,7 +41,7 @@ pub struct PendingCommit {
     /// Those of every scattering, since any of them may have taken locks.
     pub shares: SmallVec<[Share; 3]>,
     /// The rows that shards have sent back, each with the place of its change.
-    echoes: Vec<(usize, Bytes)>,
+    echoes: SmallVec<[(u16, Bytes); 2]>,
     /// Whether it is among the coordinator's writers, whom keep-alives name.
     is_kept_alive: bool,
     /// The locks that it has left to proxies.
@@ -51,6 +54,8 @@ pub struct PendingCommit {
 pub struct Share {
     pub route: Route,
     pub call: Call,
+    /// The place of each of its changes among all of the write set's. It is empty if no row is sent back.
+    pub places: SmallVec<[u16; 8]>,
 }
 
 /// A shard's answer to either kind of fused request.
@@ -100,6 +105,7 @@ impl PendingCommit {
             gap: queued.job.write_set.log.gap(),
         };
         Self {
+            rank: queued.job.write_set.rank,
             queued,
             // Its start only names it, so its ticket will do for that too.
             commit: Commit::new(TxnId(ticket.0), ticket, terms),
@@ -109,7 +115,7 @@ impl PendingCommit {
             since: now,
             serial: 0,
             shares: SmallVec::new(),
-            echoes: Vec::new(),
+            echoes: SmallVec::new(),
             is_kept_alive: false,
             delegated: SmallVec::new(),
             timeline: None,
@@ -168,8 +174,11 @@ impl PendingCommit {
             progress,
             promise,
         } = answer;
-        let (Share { route, call }, write_set) =
-            (&mut self.shares[share], &self.queued.job.write_set);
+        let Share {
+            route,
+            call,
+            places,
+        } = &mut self.shares[share];
         let earlier = std::mem::replace(call, Call::Answered(progress));
         let was_over = matches!(earlier, Call::Answered(_) | Call::Over);
         assert!(
@@ -177,12 +186,8 @@ impl PendingCommit {
             "{:?}: a share is answered twice",
             self.commit.txn()
         );
-        if write_set.echoes > 0 {
-            let changes = write_set.rounds.iter().flatten().enumerate();
-            let here = changes.filter(|(_, (key, _))| route.slots.contains(key.slot()));
-            let echo = |((place, _), it): ((usize, _), &Written)| Some((place, echo_in(it)?));
-            self.echoes.extend(here.zip(&written).filter_map(echo));
-        }
+        let echo = |(place, it): (&u16, Written)| Some((*place, echo_in(it)?));
+        (self.echoes).extend(places.iter().zip(written).filter_map(echo));
         (self.commit).step(Event::Promised(route.slots, promise))
     }
 
@@ -218,7 +223,7 @@ impl PendingCommit {
 
     /// Tells its shards as much as may be said by now of how it has ended.
     pub fn release(&mut self, shared: &Shared) {
-        (self.queued.job.write_set.rank).inspect(|rank| shared.waves.note_ended(*rank));
+        self.rank.inspect(|rank| shared.waves.note_ended(*rank));
         self.stop_keeping_alive(shared);
         tell_shards(&shared.router, self.commit.finish(), self.slots());
     }

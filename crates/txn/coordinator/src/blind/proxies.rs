@@ -80,7 +80,7 @@ impl Proxies {
         now: Instant,
     ) -> SmallVec<[Delegated; 1]> {
         let (mut delegated, mut place) = (SmallVec::new(), 0);
-        if write_set.has_row_locks {
+        if write_set.has_row_locks || !write_set.changes().any(|it| it.1.is_key_share()) {
             return delegated;
         }
         for (round, changes) in write_set.rounds.iter_mut().enumerate() {

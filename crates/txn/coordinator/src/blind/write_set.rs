@@ -148,6 +148,17 @@ impl WriteSet {
         })
     }
 
+    /// The places of its changes in `slots`, unless no change at all sends a row back.
+    pub(super) fn echo_places_in(&self, slots: SlotRange) -> SmallVec<[u16; 8]> {
+        if self.echoes == 0 {
+            return SmallVec::new();
+        }
+        let here = (0..)
+            .zip(self.changes())
+            .filter(|(_, it)| slots.contains(it.0.slot()));
+        here.map(|(place, _)| place).collect()
+    }
+
     /// Whether it stands for several transactions.
     pub fn is_batch(&self) -> bool {
         self.is_batch
@@ -322,8 +333,11 @@ pub(super) fn is_row_lock(change: &Change) -> bool {
 }
 
 /// The row that a change has sent back for a RETURNING.
-pub(super) fn echo_in(written: &Written) -> Option<Bytes> {
-    written.row().filter(|_| written.has_changed_row()).cloned()
+pub(super) fn echo_in(written: Written) -> Option<Bytes> {
+    match written {
+        Written::Updated(row) | Written::Replaced(row) | Written::Deleted(row) => Some(row),
+        _ => None,
+    }
 }
 
 pub(super) fn takes_a_turn(change: &Change) -> bool {

@@ -91,7 +91,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::Meet => Bodies::request::<ToShard<verb::Meet>>(),
         Method::Retrace => Bodies::request::<ToShard<verb::Retrace>>(),
         Method::AskFork => Bodies::request::<crate::positions::AskFork>(),
-        Method::Finish => Bodies::request::<ToShard<verb::Finish>>(),
+        Method::Finish => Bodies::request::<ToShard<verb::Finishes>>(),
         Method::FinishV7 => Bodies::request::<ToShard<verb::FinishV7>>(),
         Method::KeepAlive => Bodies::request::<ToShard<verb::KeepAlive>>(),
         Method::Fused => Bodies::request::<ToShard<verb::Fused>>(),

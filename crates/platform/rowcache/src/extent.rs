@@ -98,10 +98,16 @@ impl Extent {
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
         let place = self.place_of(key);
         self.tombstones.note_write(place);
-        if let (Some(leaf), Some(value)) = (self.leaves.get_mut(place), value)
-            && leaf.overwrite(key, value)
-        {
-            return;
+        if let (Some(leaf), Some(value)) = (self.leaves.get_mut(place), value) {
+            if leaf.overwrite(key, value) {
+                return;
+            } else if let Some(new) = leaf.with(key, value) {
+                self.rows += new.len() - leaf.len();
+                self.leaf_bytes = self.leaf_bytes + new.size_bytes() - leaf.size_bytes();
+                self.heads[place] = head(new.first_key(), self.shared_bytes);
+                *leaf = new;
+                return;
+            }
         }
         let old = place..self.leaves.len().min(place + 1);
         let others = self.leaves[old.clone()].iter().flat_map(Leaf::rows);

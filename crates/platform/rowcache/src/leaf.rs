@@ -74,6 +74,12 @@ impl Leaf {
         self.0.len() + self.0.len() / 8 + 48
     }
 
+    /// Where the key or the value with this number starts. One past the last gives the leaf's end.
+    #[inline]
+    fn offset(&self, number: usize) -> usize {
+        u16::from_le_bytes(self.0[OFFSETS_AT..].as_chunks().0[number]).into()
+    }
+
     /// Where a row's key starts, where its value starts, and where that ends.
     #[inline]
     fn offsets(&self, place: usize) -> [usize; 3] {
@@ -116,6 +122,51 @@ impl Leaf {
 
     pub fn find(&self, key: &[u8]) -> Option<usize> {
         self.candidates(key).find(|place| self.row(*place).0 == key)
+    }
+
+    /// A copy in which `key` has `value`, unless that would not fit in one leaf.
+    pub fn with(&self, key: &[u8], value: &[u8]) -> Option<Self> {
+        let (count, found) = (self.len(), self.find(key));
+        let place = found.unwrap_or_else(|| self.rows().take_while(|it| it.0 < key).count());
+        // The old rows that follow it begin at this place, and it takes the room of those between.
+        let next = place + usize::from(found.is_some());
+        let start_of = |place: usize| self.offset(2 * place);
+        let (before, after) = (
+            &self.0[start_of(0)..start_of(place)],
+            &self.0[start_of(next)..],
+        );
+        let new_count = count + usize::from(found.is_none());
+        let pieces = [before, key, value, after];
+        let row_bytes = pieces.iter().map(|it| it.len()).sum();
+        if !fits(new_count, row_bytes) {
+            return None;
+        }
+        let rows_at = OFFSETS_AT + size_of::<u16>() * (2 * new_count + 1);
+        let mut leaf: Arc<[u8]> = std::iter::repeat_n(0, rows_at + row_bytes).collect();
+        let (header, mut rest) = Arc::make_mut(&mut leaf).split_at_mut(rows_at);
+        for piece in pieces {
+            let room = rest.split_off_mut(..piece.len());
+            room.expect("they were counted").copy_from_slice(piece);
+        }
+        header[0] = new_count as u8;
+        let (tags, new_tags) = (
+            &self.0[TAGS_AT..][..count],
+            &mut header[TAGS_AT..][..new_count],
+        );
+        new_tags[..place].copy_from_slice(&tags[..place]);
+        new_tags[place] = tag(key);
+        new_tags[place + 1..].copy_from_slice(&tags[next..]);
+        let value_at = rows_at + before.len() + key.len();
+        let offsets = (0..=2 * place).map(|it| self.offset(it) - start_of(0) + rows_at);
+        let later = (2 * next..=2 * count).map(|it| self.offset(it) - start_of(next));
+        let offsets =
+            (offsets.chain([value_at])).chain(later.map(|it| it + value_at + value.len()));
+        let new_offsets = header[OFFSETS_AT..].as_chunks_mut().0;
+        offsets.enumerate().for_each(|(number, offset)| {
+            let offset = u16::try_from(offset).expect("no row is wider than the limit");
+            new_offsets[number] = offset.to_le_bytes();
+        });
+        Some(Self(leaf))
     }
 
     /// Succeeds if `key` has a value of the same length.

@@ -106,7 +106,11 @@ impl Verb for RenewWatch {
     const METHOD: Method = Method::RenewWatch;
 }
 
-impl Verb for Finish {
+/// The outcomes that one turn of a coordinator has for one shard, in order. From cluster version 8.
+#[derive(Serialize, Deserialize)]
+pub struct Finishes(pub Vec<Finish>);
+
+impl Verb for Finishes {
     type Answer = ();
     const METHOD: Method = Method::Finish;
 }

@@ -29,7 +29,7 @@ use types::{ColumnSet, Increment, Selected, SqlError, SqlState};
 
 pub use commit_machine::{Finish, Mark, Outcome, Prepared, Promise};
 
-pub use self::commit::{Backdated, FinishV7, Fused, Prepare, RenewWatch, Watch, Watched};
+pub use self::commit::{Backdated, FinishV7, Finishes, Fused, Prepare, RenewWatch, Watch, Watched};
 pub use self::export::{Export, Exported};
 pub use self::lane::{BulkLane, Room};
 pub use self::load::{Load, PackedRow, pack_row, packed_rows};
@@ -228,9 +228,9 @@ pub struct Edit {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Effect {
-    Replace(Option<Bytes>),
-    Add(Increment),
+pub enum Effect<Row = Bytes, Amount = Increment> {
+    Replace(Option<Row>),
+    Add(Amount),
 }
 
 impl InDoubtRow {

@@ -34,7 +34,9 @@ impl Command {
             }
             Self::Split(Step::Receive(_)) => DiskRoom::Awaited,
             // Each of their rows was checked as it was written.
-            Self::Prepare(_) | Self::Finish(..) | Self::Fold => DiskRoom::Granted,
+            Self::Prepare(_) | Self::Finish(..) | Self::Fold | Self::Carried(_) => {
+                DiskRoom::Granted
+            }
             Self::Undo(_) => DiskRoom::Granted,
             // These carry another command, which has got its room.
             Self::Piece | Self::JoinPieces { .. } => DiskRoom::Granted,
@@ -59,7 +61,6 @@ impl Command {
             | Self::Met(_)
             | Self::Successions
             | Self::MayCarry(_)
-            | Self::Carried(_)
             | Self::Split(
                 Step::Found(_)
                 | Step::Pause(_)

@@ -9,7 +9,9 @@ use std::time::Duration;
 use base::waiting::Observer;
 use base::{Address, LocalFuture, ShardId, Slot, SlotRange};
 use multiraft::Deposed;
-use protocol::{Finish, FinishV7, Outcome, Prepared, Promise, Refusal, Route, ToShard, Verb};
+use protocol::{
+    Finish, FinishV7, Finishes, Outcome, Prepared, Promise, Refusal, Route, ToShard, Verb,
+};
 use rpc::{Method, Responder, Server};
 use serde::Serialize;
 
@@ -202,21 +204,22 @@ impl Shards {
     /// Nobody waits for these, so their senders cannot be redirected. They are passed on.
     fn heed_finishes(&self, server: &Server, serve_batches: impl Fn() + Clone + 'static) {
         let (shards, waiters) = (self.clone(), Rc::new(EntryWaiters::default()));
-        let heed = move |finish: ToShard<Finish>| {
-            if finish.verb.outcome == Outcome::Aborted && !base::planted!("abort-ahead-of-a-batch")
-            {
+        let heed = move |ToShard { route, verb }| {
+            let Finishes(finishes) = verb;
+            let has_an_abort = finishes.iter().any(|it| it.outcome == Outcome::Aborted);
+            if has_an_abort && !base::planted!("abort-ahead-of-a-batch") {
                 // Were it to overtake its prepare, the rows would stay locked until they were settled.
                 serve_batches();
             }
-            if let Some(leader) = shards.leader(finish.route.shard) {
-                return leader.heed_finish(&finish, &waiters);
+            if let Some(leader) = shards.leader(route.shard) {
+                return leader.heed_finishes(route, &finishes, &waiters);
             }
             let (host, shards, waiters) = (&shards.node.host, shards.clone(), waiters.clone());
             host.start(async move {
-                match shards.find_leader(finish.route.shard).await {
-                    Ok(leader) => leader.heed_finish(&finish, &waiters),
+                match shards.find_leader(route.shard).await {
+                    Ok(leader) => leader.heed_finishes(route, &finishes, &waiters),
                     Err(Some(other)) => {
-                        (shards.node.router).forward_finish(&other, finish.route, finish.verb)
+                        (shards.node.router).forward_finishes(&other, route, finishes)
                     }
                     Err(None) => {}
                 }
@@ -224,7 +227,7 @@ impl Shards {
         };
         server.on_message(heed.clone());
         server.on_message(move |ToShard::<FinishV7> { route, verb }| {
-            let verb = verb.into();
+            let verb = Finishes(vec![verb.into()]);
             heed(ToShard { route, verb })
         });
     }
@@ -296,37 +299,44 @@ impl Leader {
         }
     }
 
-    fn heed_finish(self: &Rc<Self>, finish: &ToShard<Finish>, waiters: &EntryWaiters<Finishing>) {
-        self.pass_to_children(finish);
+    fn heed_finishes(
+        self: &Rc<Self>,
+        route: Route,
+        finishes: &[Finish],
+        waiters: &EntryWaiters<Finishing>,
+    ) {
+        self.pass_to_children(route, finishes);
         // A recovery lists marks apart from the log, so behind its fence none may pass from one to the other.
         let is_frozen = self.carrying.is_on() && self.node.bulletin.is_fenced();
-        if self.is_in_term()
-            && !is_frozen
-            && !self.carrying.is_behind()
-            && !self.refers_to_the_oracle(finish.verb)
-            && let Some(finishing) = verbs::finish(self, finish.verb)
-        {
-            let conclude = async |leader: Rc<Self>, all: Vec<Finishing>| {
-                let mut all = all.into_iter();
-                while let Some(finishing) = all.next() {
-                    all.as_slice()
-                        .get(PREFETCH_AHEAD)
-                        .inspect(|it| it.prefetch(&leader));
-                    let _deposed = leader.within_term(pin!(finishing.conclude(&leader))).await;
+        if !self.is_in_term() || is_frozen || self.carrying.is_behind() {
+            return;
+        }
+        let conclude = async |leader: Rc<Self>, all| {
+            let concluding = pin!(Finishing::conclude_together(all, &leader));
+            let _deposed = leader.within_term(concluding).await;
+        };
+        for finishes in finishes.chunks(verbs::PREFETCHED_TOGETHER) {
+            verbs::prefetch_finishes(self, finishes);
+            for &finish in finishes {
+                if !self.refers_to_the_oracle(finish)
+                    && let Some(finishing) = verbs::finish(self, finish)
+                {
+                    waiters.add((self, finishing.entry()), finishing, conclude);
                 }
-            };
-            waiters.add((self, finishing.entry()), finishing, conclude);
+            }
         }
     }
 
-    fn pass_to_children(&self, &ToShard { route, verb }: &ToShard<Finish>) {
+    fn pass_to_children(&self, route: Route, finishes: &[Finish]) {
         if route.slots.last > self.slots.last {
             base::rare!("shard: a finish is passed on to a child");
             let (first, last) = (Slot(self.slots.last.0 + 1), route.slots.last);
             let router = &self.node.router;
             router.learn(&self.children);
             for route in router.routes(SlotRange { first, last }) {
-                router.send_finish(route, verb);
+                finishes
+                    .iter()
+                    .for_each(|it| router.send_finish(route, *it));
             }
         }
     }

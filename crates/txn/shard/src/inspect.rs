@@ -51,7 +51,7 @@ pub fn versions_among(records: &[Record]) -> Result<Vec<(Key, Version)>, DiskErr
             Space::State | Space::Local => continue,
         };
         let key = versions::key(&key[..key.len().saturating_sub(suffix_bytes)])?;
-        let mut version = Version::decode(stored)?;
+        let mut version = Version::decode(stored.clone())?;
         version.committed = *commits
             .get(&version.committed)
             .unwrap_or(&version.committed);

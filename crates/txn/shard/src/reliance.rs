@@ -38,7 +38,9 @@ pub(crate) fn reliance_of_shard(disk: &Disk, group: GroupId) -> Result<Reliance,
                 Command::Heard(at) => {
                     (position, next) = (position.max(Some(at)), ControlFlow::Break(()));
                 }
-                Command::Finish(_, Outcome::Committed(at)) => issued = issued.max(at),
+                Command::Finish(_, Outcome::Committed(at)) | Command::Carried(at) => {
+                    issued = issued.max(at)
+                }
                 _ => {}
             }
         }

@@ -238,6 +238,10 @@ async fn outwait_commits(leader: &Rc<Leader>) {
             .within_term(pin!(participant.changed.wait_until(is_gone)))
             .await;
     }
+    let last_finish = leader.last_finish.borrow().clone();
+    if let Some(entry) = last_finish {
+        let _deposed = leader.within_term(pin!(entry.committed())).await;
+    }
 }
 
 /// The encoded sample, how many rows there are, how many keys were passed, and the loaders among the `open` transactions.

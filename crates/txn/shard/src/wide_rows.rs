@@ -15,8 +15,12 @@ const MAX_KEYS: usize = 1024;
 pub struct WideRows(RefCell<HashSet<Key>>);
 
 impl WideRows {
+    pub fn has(&self, key: &Key) -> bool {
+        self.0.borrow().contains(key)
+    }
+
     pub async fn await_turn(&self, host: &Host, keys: &[Key]) {
-        if keys.iter().any(|key| self.0.borrow().contains(key)) {
+        if keys.iter().any(|key| self.has(key)) {
             Box::pin(host.give_way()).await;
         }
     }

@@ -7,6 +7,7 @@ use std::hash::BuildHasher;
 use std::sync::OnceLock;
 
 use base::Timestamp;
+use base::prefetch::prefetch;
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 use storage::{Change, Space, compare, split_stamp};
@@ -20,6 +21,9 @@ const LISTED_BYTES: usize = 12;
 /// In place of a value's length.
 const DELETED: u32 = u32::MAX;
 const MIN_WIDE_BYTES: usize = 1 << 20;
+/// A reader in order asks for the start of the update that is so many ahead.
+const PREFETCH_AHEAD: usize = 4;
+const PREFETCHED_BYTES: usize = 64;
 
 #[derive(Clone, Copy)]
 pub struct Update<'a> {
@@ -264,6 +268,11 @@ impl<'a> Iterator for Updates<'a> {
 
     #[inline]
     fn next(&mut self) -> Option<Update<'a>> {
+        // A merge reads many runs by turns, and each in an order of its own, which no processor foresees.
+        if let Some(&ahead) = self.offsets.as_slice().get(PREFETCH_AHEAD) {
+            let ahead = &self.bytes[ahead as usize..];
+            prefetch(&ahead[..ahead.len().min(PREFETCHED_BYTES)]);
+        }
         Some(update_at(self.bytes, *self.offsets.next()?))
     }
 }

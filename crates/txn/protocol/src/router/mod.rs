@@ -3,6 +3,7 @@
 //! The map is only a first guess. A replica that does not lead says who does, and a shard that has
 //! split says who its children are.
 
+mod finishes;
 mod introductions;
 mod leaderless;
 mod route_cache;
@@ -19,11 +20,12 @@ use rpc::{CallError, Link, Links, Replies, Tag};
 use serde::Serialize;
 use types::{SqlError, SqlState};
 
+use self::finishes::UnsentFinishes;
 use self::introductions::Introductions;
 pub use self::introductions::Meet;
 use self::leaderless::{Leaderless, Majority};
 use self::route_cache::RouteCache;
-use crate::{Child, Finish, FinishV7, Refusal, Route, ToShard, Verb, too_large};
+use crate::{Child, Refusal, Route, ToShard, Verb, too_large};
 
 /// How long a shard may go without a leader before its callers give up.
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,6 +46,7 @@ struct State {
     guesses: SharedCell<HashMap<ShardId, Link>>,
     leaderless: SharedCell<Leaderless>,
     introductions: Introductions,
+    unsent: SharedCell<UnsentFinishes>,
 }
 
 impl Router {
@@ -74,6 +77,7 @@ impl Router {
             guesses: SharedCell::default(),
             leaderless: SharedCell::default(),
             introductions: Introductions::default(),
+            unsent: SharedCell::default(),
         }))
     }
 
@@ -112,27 +116,6 @@ impl Router {
         children.iter().for_each(|child| route_cache.learn(child));
     }
 
-    /// Sends `finish` to the shard's likely leader, or loses it.
-    pub fn send_finish(&self, route: Route, finish: Finish) {
-        if let Some(link) = self.guess(route.shard) {
-            self.send_finish_by(&link, route, finish);
-        }
-    }
-
-    /// Sends `finish` to one replica, or loses it.
-    pub fn forward_finish(&self, replica: &Address, route: Route, finish: Finish) {
-        self.send_finish_by(&self.0.links.to(replica), route, finish);
-    }
-
-    /// One that has its ticket comes from a node that knows of version 8, though this one may not yet.
-    fn send_finish_by(&self, link: &Link, route: Route, verb: Finish) {
-        if verb.ticket.is_some() || self.cluster_version() >= ClusterVersion::V8 {
-            return link.send(&ToShard { route, verb });
-        }
-        let verb = FinishV7::from(verb);
-        link.send(&ToShard { route, verb });
-    }
-
     /// Asks whichever shard holds `slot`.
     pub async fn call_at<V: Verb>(&self, slot: Slot, verb: V) -> Result<V::Answer, Refusal> {
         let route = self.route(slot);
@@ -150,6 +133,7 @@ impl Router {
     pub async fn call<V: Verb>(&self, request: &ToShard<V>) -> Result<V::Answer, Refusal> {
         let (host, route) = (&self.0.host, request.route);
         let (began, mut deadline, mut lost, mut revised) = (host.now(), None, None, None);
+        self.send_finishes();
         self.introduce_if_due::<V>(route).await?;
         let is_wide = request.verb.is_wide();
         while let Some(link) = self.guess(route.shard) {
@@ -218,6 +202,7 @@ impl Router {
         replies: &Replies<ToShard<V>>,
         tag: Tag,
     ) -> Option<Link> {
+        self.send_finishes();
         self.stranger_to(route.shard).is_none().then_some(())?;
         let link = self.guess(route.shard)?;
         link.post(&ToShard { route, verb }, V::TIMEOUT, replies, tag);

@@ -6,7 +6,7 @@
 //!
 //! | the new leader has | so it |
 //! |---|---|
-//! | a `Carried` command with its timestamp | does nothing: all of its parts are in the log |
+//! | a `Carried` command with its timestamp | does nothing: all of its changes are in the log |
 //! | its locks, from a handover or a split | finishes it |
 //! | some of its parts, and no such command | drops those, and replays it |
 //! | nothing | replays it |

@@ -11,6 +11,8 @@ use base::{HashSet, TxnId};
 
 /// A few seconds' worth at a busy shard. Each takes the place of an earlier one, by its hash.
 const PLACES: usize = 1 << 14;
+/// So many consecutive transactions are hashed as one.
+const RUN: u64 = 64;
 
 pub struct Ended {
     places: Box<[Cell<TxnId>]>,
@@ -50,7 +52,10 @@ impl Ended {
     }
 
     fn place(&self, txn: TxnId) -> &Cell<TxnId> {
-        &self.places[HashSet::<()>::default().hasher().hash_one(txn) as usize % PLACES]
+        // Consecutive tickets take neighbouring places, and so share lines of the processor's cache.
+        let start = txn.start().0;
+        let run = HashSet::<()>::default().hasher().hash_one(start / RUN);
+        &self.places[run.wrapping_add(start % RUN) as usize % PLACES]
     }
 }
 

@@ -49,6 +49,10 @@ impl Lease {
         self.logged.get()
     }
 
+    fn covers(&self, snapshot: Timestamp) -> bool {
+        snapshot <= self.logged.get() || base::planted!("read-past-lease")
+    }
+
     /// Whether every timestamp still to be issued is above every earlier leader's lease.
     pub fn has_outlasted_earlier_leaders(&self) -> bool {
         self.is_inherited_over.get()
@@ -64,13 +68,20 @@ impl Lease {
 impl Leader {
     /// Waits until the lease covers `snapshot`. Under steady traffic it is renewed in good time.
     pub async fn lease_for(self: &Rc<Self>, snapshot: Timestamp) {
+        if !self.try_lease_for(snapshot) {
+            let lease = &self.lease;
+            lease.changed.wait_until(|| lease.covers(snapshot)).await;
+        }
+    }
+
+    /// Begins to do the same, and says whether there is nothing to wait for.
+    pub fn try_lease_for(self: &Rc<Self>, snapshot: Timestamp) -> bool {
         let (lease, span) = (&self.lease, self.node.settings.lease);
         if !base::planted!("shorten-a-lease-too-far") {
             lease.served.update(|served| served.max(snapshot));
         }
         self.renew_lease_to(snapshot + span / 2);
-        let is_covered = || snapshot <= lease.logged.get() || base::planted!("read-past-lease");
-        lease.changed.wait_until(is_covered).await;
+        lease.covers(snapshot)
     }
 
     /// Waits until the lease covers a watch's `deadline`, which the oracle may not have reached yet.

@@ -1,8 +1,7 @@
 //! A leader's marks: promises that it keeps only in memory, while the oracle's record carries their rows.
 //!
 //! Marked rows count as prepared. Readers ask the oracle about them, and so does whatever resolves a
-//! timestamp. They reach the log only once they have committed, as the commands of an ordinary prepare
-//! and finish, which nobody waits for.
+//! timestamp. They reach the log only once they have committed, in a command that nobody waits for.
 //!
 //! A transaction that comes a statement at a time is marked after each write, and commits without telling
 //! its shards first. So a mark that still seems to be running may have committed, and its client may know.
@@ -74,14 +73,14 @@ impl Leader {
         is_fit.then_some(())?;
         let written = keys.iter().map(|key| {
             let write = locks.write(txn, key).expect("a writer has a write");
-            (key, Effect::Replace(write.row.clone()))
+            (key, Effect::Replace(write.row.as_ref()))
         });
-        let added =
-            (additions.iter()).map(|it| (&it.key, Effect::Add(locks.increment(it).clone())));
+        let added = (additions.iter()).map(|it| (&it.key, Effect::Add(locks.increment(it))));
         let changes: SmallVec<[_; 4]> = written.chain(added).collect();
         if changes.is_empty() {
             return Some(Bytes::new());
         }
+        let changes = &changes[..];
         let rows = codec::encode(&CarriedRows { txn, changes });
         let max_bytes = self.node.oracle.max_carried_bytes() / MARKS_TO_A_DECISION;
         (rows.len() <= max_bytes).then(|| rows.into())

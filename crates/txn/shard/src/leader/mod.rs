@@ -39,7 +39,7 @@ use std::rc::Rc;
 use std::task::Poll;
 
 use base::{GroupId, HashMap, Key, ShardId, SlotRange, Term, Timestamp, TxnId};
-use multiraft::{Deposed, Leadership};
+use multiraft::{Appended, Deposed, Leadership};
 use protocol::{Caller, Child, Progress, Refusal};
 use tokio::sync::Notify;
 
@@ -82,6 +82,8 @@ pub struct Leader {
     pub retired: RetiredTerms,
     /// No version of any of its rows is later than this.
     pub last_commit: Cell<Timestamp>,
+    /// The entry of the last outcome that it has proposed. The store lacks some commits until that is applied.
+    pub last_finish: RefCell<Option<Appended>>,
     pub bounds: Cell<Bounds>,
     pub ticket_cutoff: TicketCutoff,
     continuity: Continuity,
@@ -128,6 +130,7 @@ impl Leader {
             lease: Lease::inherit(state.lease),
             retired: state.retired.clone(),
             last_commit: state.last_commit.into(),
+            last_finish: RefCell::default(),
             bounds: state.bounds.into(),
             ticket_cutoff: TicketCutoff::at(state.ticket_cutoff),
             continuity: Continuity::of(&state),

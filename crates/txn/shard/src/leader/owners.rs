@@ -36,6 +36,10 @@ impl Owners {
         }
     }
 
+    pub fn prefetch(&self, key: &Key) {
+        base::prefetch::prefetch(self.place(key).1);
+    }
+
     pub fn note(&self, key: &Key, committed: Timestamp) {
         let (hash, place) = self.place(key);
         place.update(|old| Place {

@@ -119,7 +119,7 @@ fn read(
         passed_bytes += key.len() + stored.len();
         if is_whole && keys[found.len()].as_bytes() == key {
             // One that is damaged is left for the lookup to report.
-            let version = Version::decode(&Bytes::copy_from_slice(stored)).ok();
+            let version = Version::decode(Bytes::copy_from_slice(stored)).ok();
             let version = version.filter(|it| !spillers.contains(&TxnId(it.committed)));
             is_whole = version.is_some();
             found.extend(version.map(Some));

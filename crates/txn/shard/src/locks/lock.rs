@@ -119,22 +119,25 @@ impl Lock {
     }
 
     pub(super) fn is_unused(&self) -> bool {
-        let Holders {
-            hold, row_locks, ..
-        } = &self.holders;
-        let is_free = matches!(hold, Hold::Free) && row_locks.is_empty();
-        is_free && self.queue.len() == 0 && self.unstored.is_empty()
+        self.holders.are_none() && self.queue.len() == 0 && self.unstored.is_empty()
     }
 }
 
 impl Holders {
+    fn are_none(&self) -> bool {
+        matches!(self.hold, Hold::Free) && self.row_locks.is_empty()
+    }
+
     pub fn held_by(&self, txn: TxnId) -> Held {
         let has = |mode: &Mode| self.row_locks.contains_key(&(Reverse(*mode), txn));
         let write = match &self.hold {
             Hold::Exclusive(holder, mode, _) if holder.txn == txn => Some(*mode),
             _ => None,
         };
-        let row_lock = Mode::ALL.into_iter().find(has);
+        let row_lock = match self.row_locks.is_empty() {
+            true => None,
+            false => Mode::ALL.into_iter().find(has),
+        };
         Held { row_lock, write }
     }
 
@@ -152,6 +155,9 @@ impl Holders {
     }
 
     pub fn admit(&self, asker: &Participant, mode: Mode) -> bool {
+        if self.are_none() {
+            return true;
+        }
         // An escrow that is only waiting to be stored has nobody to blame.
         let is_in_escrow = matches!(self.hold, Hold::Shared(_)) && mode > Mode::KeyShare;
         !is_in_escrow && self.blockers(asker, mode).next().is_none()

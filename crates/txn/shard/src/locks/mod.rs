@@ -182,7 +182,10 @@ impl Locks {
         }
     }
 
-    pub fn writes<'a>(&'a self, txn: TxnId, keys: &'a [Key]) -> Vec<(&'a Key, &'a RowWrite)> {
+    pub fn writes<'a, List>(&'a self, txn: TxnId, keys: &'a [Key]) -> List
+    where
+        List: FromIterator<(&'a Key, &'a RowWrite)>,
+    {
         let write = |key| self.write(txn, key).expect("a writer has a write");
         keys.iter().map(|key| (key, write(key))).collect()
     }

@@ -194,8 +194,14 @@ impl Locks {
         }
     }
 
+    pub fn has_range_locks(&self) -> bool {
+        !self.range_locks.is_empty()
+    }
+
     pub(super) fn lift_range_locks(&mut self, txn: TxnId) {
-        self.fingerprints.remove(&txn);
+        if !self.fingerprints.is_empty() {
+            self.fingerprints.remove(&txn);
+        }
         if self.range_locks.iter().any(|(holder, _)| *holder == txn) {
             self.range_locks.retain(|(holder, _)| *holder != txn);
             self.releases.note_all();

@@ -1,6 +1,6 @@
 //! The locks by key: hashed for the writers, and sorted only while scans want that.
 //!
-//! A change looks its lock up a dozen times, and only a scan needs order. So the first scan sorts the
+//! A change looks its lock up a dozen times in a row, so the table remembers where it found the last. Only a scan needs order. So the first scan sorts the
 //! keys, and they are kept sorted until that has cost as much as sorting them again would. A large table
 //! is always kept sorted, since sorting it at once would hold up the thread.
 
@@ -23,6 +23,8 @@ pub struct Table {
     locks: HashTable<Box<Entry>>,
     /// Clients choose the keys, and must not be able to choose their hashes.
     seed: u64,
+    /// The bucket that was last found or filled. It may have been emptied or reused since.
+    last: Cell<usize>,
     sorted: OnceCell<BTreeSet<Key>>,
     changes_since_scan: Cell<usize>,
 }
@@ -41,8 +43,18 @@ impl Table {
         }
     }
 
+    #[inline]
+    fn bucket_of(&self, key: &Key) -> Option<usize> {
+        let is_last = (self.locks.get_bucket(self.last.get())).is_some_and(|it| it.key == *key);
+        if !is_last {
+            let found = (self.locks).find_bucket_index(self.hash(key), |it| it.key == *key);
+            self.last.set(found?);
+        }
+        Some(self.last.get())
+    }
+
     pub fn get(&self, key: &Key) -> Option<&Lock> {
-        Some(&self.locks.find(self.hash(key), |it| it.key == *key)?.lock)
+        Some(&self.locks.get_bucket(self.bucket_of(key)?)?.lock)
     }
 
     pub fn prefetch(&self, key: &Key) {
@@ -52,31 +64,25 @@ impl Table {
     }
 
     pub fn get_mut(&mut self, key: &Key) -> Option<&mut Lock> {
-        Some(
-            &mut self
-                .locks
-                .find_mut(self.hash(key), |it| it.key == *key)?
-                .lock,
-        )
+        Some(&mut self.locks.get_bucket_mut(self.bucket_of(key)?)?.lock)
     }
 
     pub fn get_or_insert(&mut self, key: &Key) -> &mut Lock {
         let hash = self.hash(key);
-        if self.locks.find(hash, |it| it.key == *key).is_some() {
-            return self.get_mut(key).expect("it is there");
-        }
-        self.keep_sorted(|sorted| sorted.insert(key.clone()));
-        let (key, lock) = (key.clone(), Lock::default());
-        let entry = Box::new(Entry { hash, key, lock });
-        &mut self
-            .locks
-            .insert_unique(hash, entry, |it| it.hash)
-            .into_mut()
-            .lock
+        let found = self.locks.find_bucket_index(hash, |it| it.key == *key);
+        let bucket = found.unwrap_or_else(|| {
+            self.keep_sorted(|sorted| sorted.insert(key.clone()));
+            let (key, lock) = (key.clone(), Lock::default());
+            let entry = Box::new(Entry { hash, key, lock });
+            (self.locks.insert_unique(hash, entry, |it| it.hash)).bucket_index()
+        });
+        self.last.set(bucket);
+        &mut self.locks.get_bucket_mut(bucket).expect("it is full").lock
     }
 
     pub fn remove(&mut self, key: &Key) {
-        let Ok(entry) = self.locks.find_entry(self.hash(key), |it| it.key == *key) else {
+        let bucket = self.bucket_of(key);
+        let Some(Ok(entry)) = bucket.map(|it| self.locks.get_bucket_entry(it)) else {
             return;
         };
         entry.remove();

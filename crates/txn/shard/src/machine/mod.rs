@@ -120,8 +120,9 @@ pub enum Command {
     Successions,
     /// Whether leaders may mark rows from here on. From cluster version 8.
     MayCarry(bool),
-    /// Every part of the carried commit that has this timestamp is earlier in the log, and none is
-    /// finished yet. From cluster version 8.
+    /// The log now has all of the carried commit with this timestamp. It is followed by the commit's writes,
+    /// which become versions at once. Its additions are earlier in the log, as parts that are not finished
+    /// yet, and so are its writes if it has prepared after all. From cluster version 8.
     Carried(Timestamp),
 }
 
@@ -483,7 +484,7 @@ impl Replicated {
             Command::KeepTail => self.is_tail_wanted = true,
             Command::Resolve(through) => self.resolve(through),
             Command::MayCarry(may) => self.carried.get_or_insert_default().may_carry = may,
-            Command::Carried(at) => self.carried.get_or_insert_default().logged.push(at),
+            Command::Carried(at) => self.commit_carried(at, command, batch)?,
             Command::RollBack(step) => self.roll_back(group, step, batch),
             Command::Split(step) => self.apply_step(step, batch)?,
         }
@@ -625,6 +626,21 @@ impl Replicated {
             tail.forget_spill(undo.txn);
         }
         self.spills.borrow_mut().undo(self.group, undo, batch);
+    }
+
+    fn commit_carried(
+        &mut self,
+        at: Timestamp,
+        mut writes: &[u8],
+        batch: &mut Batch,
+    ) -> Result<(), Malformed> {
+        self.carried.get_or_insert_default().logged.push(at);
+        let count: usize = codec::take(&mut writes)?;
+        for _ in 0..count {
+            let (key, write): LoggedWrite = codec::take(&mut writes)?;
+            self.commit(&key, &write, at, batch);
+        }
+        Ok(())
     }
 
     fn commit_part(

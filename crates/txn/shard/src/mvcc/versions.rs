@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::ops::Deref;
 
 use base::{GroupId, Key, Slot, TableId, Timestamp};
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use protocol::Mode;
 use serde::{Deserialize, Serialize};
 use storage::{Batch, DiskError, Space, View};
@@ -37,9 +37,10 @@ impl Version {
         Some((self.committed, self.row?))
     }
 
-    pub(crate) fn decode(stored: &Bytes) -> Result<Self, DiskError> {
-        let (committed, row) = split(stored)?;
-        let row = row.map(|row| stored.slice_ref(row));
+    pub(crate) fn decode(mut stored: Bytes) -> Result<Self, DiskError> {
+        let (committed, _) = split(&stored)?;
+        stored.advance(TIMESTAMP_BYTES);
+        let row = (!stored.is_empty()).then_some(stored);
         Ok(Self { committed, row })
     }
 }
@@ -91,9 +92,14 @@ pub struct RowWrite<Row = Bytes> {
 }
 
 impl<Row: Deref<Target = [u8]>> RowWrite<Row> {
+    /// The new row and the one that it replaces, of those that exist.
+    pub fn rows(&self) -> impl Iterator<Item = &[u8]> {
+        let replaced = self.replaces.as_ref().and_then(|it| it.row.as_deref());
+        self.row.as_deref().into_iter().chain(replaced)
+    }
+
     pub fn size_bytes(&self) -> usize {
-        let replaced = self.replaces.iter().flat_map(|version| &version.row);
-        self.row.iter().chain(replaced).map(|row| row.len()).sum()
+        self.rows().map(<[u8]>::len).sum()
     }
 
     /// The lock that it amounts to. Only a row that comes or goes concerns those who share its key.
@@ -158,7 +164,7 @@ pub struct Versions<'a> {
 impl Versions<'_> {
     pub fn latest(self, key: &Key) -> Result<Option<Version>, DiskError> {
         let stored = self.store.get(self.group, Space::Latest, key.as_bytes())?;
-        stored.as_ref().map(Version::decode).transpose()
+        stored.map(Version::decode).transpose()
     }
 
     /// The row as it was at the snapshot, and since when.
@@ -223,7 +229,7 @@ impl Versions<'_> {
     ) -> Result<Option<Version>, DiskError> {
         let key = [key, &stamp.0.to_be_bytes()].concat();
         let stored = self.store.get(self.group, Space::History, &key)?;
-        stored.as_ref().map(Version::decode).transpose()
+        stored.map(Version::decode).transpose()
     }
 
     pub(super) fn first_replaced_after(
@@ -232,7 +238,7 @@ impl Versions<'_> {
         stamp: Timestamp,
     ) -> Result<Option<(Timestamp, Version)>, DiskError> {
         let first = self.store.first_replaced_after(self.group, key, stamp)?;
-        let decode = |(at, stored)| Ok((at, Version::decode(&stored)?));
+        let decode = |(at, stored)| Ok((at, Version::decode(stored)?));
         first.map(decode).transpose()
     }
 }

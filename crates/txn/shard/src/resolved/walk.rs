@@ -194,7 +194,7 @@ impl Walk {
         let mut next = match passed {
             Some(stamp) => replaced_at(stamp)?,
             None if self.is_kept(versions::split(latest)?.0) => None,
-            None => Some(Version::decode(&Bytes::copy_from_slice(latest))?),
+            None => Some(Version::decode(Bytes::copy_from_slice(latest))?),
         };
         while let Some(version) = next.filter(|it| !self.is_kept(it.committed)) {
             if page.bytes >= self.max_bytes {

@@ -15,7 +15,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Key, Timestamp, TxnId};
-use protocol::{Change, Refusal, replacement_marker};
+use protocol::{Change, Mode, Refusal, replacement_marker};
 
 use crate::leader::Leader;
 use crate::mvcc::versions::Version;
@@ -23,13 +23,36 @@ use crate::mvcc::versions::Version;
 /// How long releases gather before they are dated. Their rows take no backdated lock meanwhile.
 const DATE_EVERY: Duration = Duration::from_millis(20);
 
+/// A lock that must count as held for some time already.
+#[derive(Clone, Copy)]
+pub(super) struct Backdating {
+    since: Timestamp,
+    mode: Mode,
+    /// Whether it is taken for its own sake, and guards no change.
+    is_row_lock: bool,
+}
+
+impl Backdating {
+    pub(super) fn of(change: &Change, since: Timestamp) -> Self {
+        Self {
+            since,
+            mode: change.mode(),
+            is_row_lock: matches!(change, Change::Lock(_)),
+        }
+    }
+}
+
 impl Leader {
-    /// Fails unless the lock that `txn` has just taken for `change` could have been held since `since`.
+    /// Fails unless the lock that `txn` has just taken could have been held since `since`.
     pub(super) fn backdate(
         self: &Rc<Self>,
         txn: TxnId,
-        (key, change): (&Key, &Change),
-        since: Timestamp,
+        key: &Key,
+        Backdating {
+            since,
+            mode,
+            is_row_lock,
+        }: Backdating,
     ) -> Result<(), Refusal> {
         if self.locks.borrow_mut().releases.start() {
             self.spawn(self.clone().date_releases());
@@ -39,18 +62,15 @@ impl Leader {
         let has_changed = match locks.write(txn, key) {
             Some(own) => own.replaces.as_ref().is_some_and(is_later),
             // An update does not wait for a KEY SHARE, but the parent must have been there all along.
-            None if change.is_key_share() => {
+            None if is_row_lock && mode == Mode::KeyShare => {
                 (self.latest(key)).is_some_and(|it| is_later(&it) && !self.has_stood(key, since))
             }
-            None if matches!(change, Change::Lock(_)) => {
-                self.latest(key).as_ref().is_some_and(is_later)
-            }
+            None if is_row_lock => self.latest(key).as_ref().is_some_and(is_later),
             // An addition to reservable columns takes no turn among the others.
             None => false,
         };
         if has_changed && !base::planted!("backdate-over-a-commit")
-            || locks.releases.bars(key, change.mode(), since)
-                && !base::planted!("backdate-over-a-row-lock")
+            || locks.releases.bars(key, mode, since) && !base::planted!("backdate-over-a-row-lock")
         {
             base::rare!("shard: a lock cannot be backdated");
             return Err(Refusal::Busy);

@@ -1,5 +1,7 @@
 //! What one change makes of one row.
 
+use std::borrow::Cow;
+
 use base::{Key, Timestamp, TxnId};
 use bytes::Bytes;
 use protocol::{
@@ -9,7 +11,7 @@ use protocol::{
 use types::{Echo, Type};
 
 use super::claim::Claim;
-use super::costly::{Computed, Evaluation, Job, Unjudged, matches_cheaply};
+use super::costly::{Computed, Evaluation, Job, TOO_COSTLY_TO_BE_BLIND, Unjudged, matches_cheaply};
 use super::write::{IfLocked, Writer};
 use crate::leader::Leader;
 use crate::leader::precedence::passes;
@@ -94,6 +96,36 @@ impl Writer<'_> {
         match (outcome, kept_change) {
             (Err(Refusal::Conflict(_)), Some(change)) => Ok(self.pass_stale(key, &change, before)),
             (outcome, _) => outcome,
+        }
+    }
+
+    /// The same for a fused request, if that takes only a claim and a judgement. Otherwise it returns `None`,
+    /// and has done nothing. The `change` that it makes is left hollow.
+    pub(super) fn change_at_once(
+        &self,
+        key: &Key,
+        change: &mut Change,
+    ) -> Result<Option<Written>, Refusal> {
+        if self.participant.holdings.adds_to(key) {
+            return Ok(None);
+        }
+        let inserts = matches!(change, Change::Insert(_) | Change::InsertOrFind(..));
+        let stored = inserts.then(|| self.leader.latest_stored(key));
+        if (stored.as_ref()).is_some_and(|it| self.is_vacated(key, it.as_ref()))
+            && !base::planted!("insert-at-once-over-a-deleted-row")
+        {
+            return Ok(None);
+        }
+        let before = match self.try_claim(key, change)? {
+            None => return Ok(None),
+            Some(Claim::Settled(written)) => return Ok(Some(written)),
+            Some(Claim::Granted(before)) => before,
+        };
+        let change = std::mem::replace(change, Change::Put(None));
+        match self.change_held_row(key, change, before, stored, &[]) {
+            Ok(written) => Ok(Some(written)),
+            Err(Unjudged::Refused(refusal)) => Err(refusal),
+            Err(Unjudged::TooCostly(_)) => Err(TOO_COSTLY_TO_BE_BLIND),
         }
     }
 
@@ -190,25 +222,21 @@ impl Writer<'_> {
             locks.write(participant.txn, key).cloned()
         });
         let held_bytes = own.as_ref().map(|own| row_cost(key, own));
-        let RowWrite { row, replaces } = own.unwrap_or_else(|| {
-            let stored = || previewed.unwrap_or_else(|| leader.latest_stored(key));
-            // Only a KEY SHARE gets past another's spilled row, and must not go by that.
-            let replaces = (leader.latest_unstored(key).or_else(stored)).and_then(|it| {
-                match it.committed == participant.txn.start() {
-                    true => Some(it),
-                    false => leader.beneath_spill(key, it),
-                }
-            });
-            let row = replaces.as_ref().and_then(|latest| latest.row.clone());
-            RowWrite { row, replaces }
-        });
-        let row_bytes = row.as_ref().map_or(0, Bytes::len);
+        let (own_row, replaces) = match own {
+            Some(RowWrite { row, replaces }) => (Some(row), replaces),
+            None => (None, self.newest_committed(key, previewed)),
+        };
+        let row = match &own_row {
+            Some(own) => own.as_ref(),
+            None => replaces.as_ref().and_then(|latest| latest.row.as_ref()),
+        };
+        let row_bytes = row.map_or(0, Bytes::len);
         base::effort::spend(row_bytes);
         leader.node.wide_rows.note(key, row_bytes);
         let is_unseen = |latest: &&Version| held_bytes.is_none() && self.is_unseen(latest);
         let target = Target {
             key,
-            row: row.as_ref(),
+            row,
             unseen: replaces.as_ref().filter(is_unseen),
             had_row_lock: before.row_lock.is_some(),
         };
@@ -234,6 +262,18 @@ impl Writer<'_> {
             }
         }
         Ok(written)
+    }
+
+    /// The version that a first change to a held row replaces.
+    fn newest_committed(&self, key: &Key, previewed: Option<Option<Version>>) -> Option<Version> {
+        let leader = self.leader;
+        let stored = || previewed.unwrap_or_else(|| leader.latest_stored(key));
+        let latest = leader.latest_unstored(key).or_else(stored)?;
+        // Only a KEY SHARE gets past another's spilled row, and must not go by that.
+        match latest.committed == self.participant.txn.start() {
+            true => Some(latest),
+            false => leader.beneath_spill(key, latest),
+        }
     }
 
     /// Whether `change` must not go by the newest version, which its snapshot does not show. For a
@@ -331,7 +371,7 @@ impl Writer<'_> {
             }
             (ref change @ Change::Lock(Lock { mode, .. }), _) => {
                 match self.matching_row(target, change, |_| Ok(true))? {
-                    Some(row) => (Mark::RowLock(mode), Written::Locked(Some(row))),
+                    Some(row) => (Mark::RowLock(mode), Written::Locked(Some(row.into_owned()))),
                     None => self.unmatched()?,
                 }
             }
@@ -351,8 +391,8 @@ impl Writer<'_> {
         let written = match (evaluation.mutation.echo, &new) {
             (Echo::Nothing, _) => Written::Mutated,
             (Echo::Row, Some(new)) => Written::Updated(new.clone()),
-            (Echo::Before, Some(_)) => Written::Replaced(old),
-            (Echo::Row | Echo::Before, None) => Written::Deleted(old),
+            (Echo::Before, Some(_)) => Written::Replaced(old.into_owned()),
+            (Echo::Row | Echo::Before, None) => Written::Deleted(old.into_owned()),
         };
         Ok((Mark::Row(new), written))
     }
@@ -365,16 +405,16 @@ impl Writer<'_> {
     }
 
     /// The row that a mutation or a lock is to work on, if there is one.
-    fn matching_row(
+    fn matching_row<'a>(
         &self,
-        target: &Target,
+        target: &Target<'a>,
         change: &Change,
         matches: impl Fn(&Bytes) -> Result<bool, Unjudged>,
-    ) -> Result<Option<Bytes>, Unjudged> {
+    ) -> Result<Option<Cow<'a, Bytes>>, Unjudged> {
         let unseen = target.unseen.filter(|_| self.starts_from_snapshot(change));
         let seen = match unseen {
-            Some(_) => self.row_in_snapshot(target.key),
-            None => target.row.cloned(),
+            Some(_) => self.row_in_snapshot(target.key).map(Cow::Owned),
+            None => target.row.map(Cow::Borrowed),
         };
         let is_lost =
             unseen.is_some() || self.write_basis == WriteBasis::Peek && target.unseen.is_some();

@@ -14,6 +14,9 @@ use types::{Mutation, SqlError, Value};
 
 use super::write::Writer;
 
+/// A client cannot cancel a blind commit, so a costly statement must be run the ordinary way.
+pub const TOO_COSTLY_TO_BE_BLIND: Refusal = Refusal::Unmatched;
+
 /// Why a change has not been judged.
 pub enum Unjudged {
     Refused(Refusal),
@@ -135,8 +138,7 @@ impl Writer<'_> {
     /// Runs `job` off the thread, and stops it as soon as the transaction ends.
     pub(super) async fn compute(&self, job: Job) -> Result<Computed, Refusal> {
         if self.write_basis == WriteBasis::Blind {
-            // A client cannot cancel a blind commit, so the statement must be run the ordinary way.
-            return Err(Refusal::Unmatched);
+            return Err(TOO_COSTLY_TO_BE_BLIND);
         }
         base::rare!("shard: a costly mutation is worked out off the thread");
         let computing = self.leader.node.host.compute(BUDGET, move || job.run());

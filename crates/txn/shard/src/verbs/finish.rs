@@ -4,7 +4,7 @@
 //! locks go as soon as the outcome is proposed to the log, unless it concerns rows that were spilled.
 //! An outcome is that of one ticket, and leaves alone whatever the transaction holds under another.
 //!
-//! Rows that were only [marked](crate::leader::marks) are logged here, just ahead of their outcome.
+//! Rows that were only [marked](crate::leader::marks) are logged here, in one command with their outcome.
 
 use std::rc::Rc;
 
@@ -13,33 +13,58 @@ use base::{Timestamp, TxnId};
 use multiraft::Appended;
 use oracle::Ticket;
 use protocol::{Finish, Mode, Outcome, Refusal};
+use smallvec::SmallVec;
 
-use super::prepare::log_parts;
+use super::prepare::{log_additions, log_parts};
 use crate::leader::Leader;
 use crate::locks::participant::{Participant, Stage};
 use crate::locks::{Addition, Keys};
 use crate::machine::Command;
 use crate::mvcc::part::PartId;
+use crate::mvcc::versions::RowWrite;
+
+/// So many finishes have their memory fetched together.
+pub const PREFETCHED_TOGETHER: usize = 16;
 
 /// A transaction whose outcome is on its way through the log.
 #[must_use]
 pub struct Finishing {
-    participant: Rc<Participant>,
     entry: Appended,
     /// Its commit, and the keys at which that has left versions that the store lacks.
     unstored: Option<(Timestamp, Keys)>,
+    /// A large transaction stays until the store has its rows, since they count towards the node's memory.
+    /// A small one is dismissed at once, while it is still in the processor's cache.
+    staying: Option<Rc<Participant>>,
     has_spilled: bool,
+}
+
+/// Asks the processor for all that these finishes will touch. Each loop reads what the one before has asked for.
+pub fn prefetch_finishes(leader: &Leader, finishes: &[Finish]) {
+    let locks = leader.locks.borrow();
+    let participants: SmallVec<[_; PREFETCHED_TOGETHER]> = (finishes.iter())
+        .filter_map(|it| locks.participant(it.txn))
+        .inspect(|it| prefetch::<Participant>(it))
+        .filter(|_| finishes.len() > 1)
+        .collect();
+    for participant in &participants {
+        let keys = participant.holdings.keys();
+        for key in keys.iter().take(PREFETCHED_TOGETHER) {
+            locks.prefetch(key);
+            leader.owners.prefetch(key);
+        }
+    }
+    for participant in participants.iter().filter(|it| it.part().is_none()) {
+        let keys = participant.holdings.keys();
+        let writes = (keys.iter().take(PREFETCHED_TOGETHER))
+            .filter_map(|key| locks.write(participant.txn, key));
+        (writes.flat_map(RowWrite::rows)).for_each(prefetch);
+    }
 }
 
 /// Returns what is left to do, if the outcome must be logged.
 pub fn finish(leader: &Rc<Leader>, request: Finish) -> Option<Finishing> {
     let txn = request.txn;
-    let participant = leader
-        .locks
-        .borrow()
-        .participant(txn)
-        .inspect(|it| prefetch::<Participant>(it))
-        .cloned();
+    let participant = leader.locks.borrow().participant(txn).cloned();
     let is_anothers = |ticket: Option<Ticket>| ticket.is_some_and(|it| !request.concerns(it));
     if !is_anothers(leader.watches.borrow().ticket_of(txn)) {
         leader.watches.borrow_mut().remove(txn);
@@ -68,6 +93,7 @@ fn apply(leader: &Rc<Leader>, participant: Rc<Participant>, request: Finish) -> 
         outcome,
         recorded,
     } = request;
+    let mut carried = None;
     match participant.stage() {
         Stage::Writing | Stage::Failed(_) => {}
         Stage::Preparing { ticket }
@@ -81,7 +107,7 @@ fn apply(leader: &Rc<Leader>, participant: Rc<Participant>, request: Finish) -> 
             if let Outcome::Committed(at) = outcome
                 && participant.marked_under().is_some()
             {
-                log_carried(leader, &participant, ticket, at);
+                carried = log_carried(leader, &participant, ticket, at);
             }
         }
         Stage::Finishing { .. } | Stage::Gone(_) => return None,
@@ -95,31 +121,58 @@ fn apply(leader: &Rc<Leader>, participant: Rc<Participant>, request: Finish) -> 
     }
     let has_spilled = leader.has_spilled(txn);
     leader.note_release_of_spill(txn);
-    let Some(number) = participant.take_part() else {
+    let log_outcome = |number| {
+        (leader.leadership).submit_value(&Command::Finish(PartId { txn, number }, outcome))
+    };
+    let Some(entry) = participant.take_part().map(log_outcome).or(carried) else {
         dismiss(leader, &participant, has_spilled);
         return None;
     };
-    let entry = (leader.leadership).submit_value(&Command::Finish(PartId { txn, number }, outcome));
+    leader.last_finish.replace(Some(entry.clone()));
     let is_early = !has_spilled && !base::planted!("release-once-finish-is-logged");
     let unstored = is_early
-        .then(|| release(leader, &participant, outcome))
+        .then(|| release_committed(leader, &participant, outcome))
         .flatten();
+    let stays = !is_early || !participant.footprint.is_small();
+    if !stays {
+        dismiss(leader, &participant, has_spilled);
+    } else if is_early {
+        leader.locks.borrow_mut().release_all(&participant);
+    }
     Some(Finishing {
-        participant,
         entry,
         unstored,
+        staying: stays.then_some(participant),
         has_spilled,
     })
 }
 
-/// Logs the rows of a commit that the oracle may be carrying, and then that no successor need replay it.
+/// Logs the rows of a commit that the oracle may be carrying, and that no successor need replay it.
 /// Even one that has since prepared may be carried, by a late copy of its first request to commit.
-fn log_carried(leader: &Rc<Leader>, participant: &Rc<Participant>, ticket: Ticket, at: Timestamp) {
+/// Returns the entry that makes versions of its writes, unless it has none or a part holds them.
+fn log_carried(
+    leader: &Rc<Leader>,
+    participant: &Rc<Participant>,
+    ticket: Ticket,
+    at: Timestamp,
+) -> Option<Appended> {
     leader.carrying.note_use(at);
-    log_parts(leader, participant, ticket, None);
-    if participant.next_part() > 0 {
-        drop(leader.log(&Command::Carried(at)));
+    match leader.has_spilled(participant.txn) {
+        true => log_parts(leader, participant, ticket, None),
+        false => log_additions(leader, participant, ticket),
+    };
+    let (locks, keys) = (leader.locks.borrow(), participant.holdings.keys());
+    let unlogged = match participant.part() {
+        Some(_) => &[],
+        None if base::planted!("log-a-carried-commit-but-for-a-row") => &keys[..keys.len().min(1)],
+        None => &keys[..],
+    };
+    let writes: SmallVec<[_; 8]> = locks.writes(participant.txn, unlogged);
+    if writes.is_empty() && participant.next_part() == 0 {
+        return None;
     }
+    let entry = (leader.leadership).submit_value(&(Command::Carried(at), &writes[..]));
+    (!writes.is_empty()).then_some(entry)
 }
 
 pub async fn finish_and_conclude(leader: &Rc<Leader>, request: Finish) {
@@ -133,22 +186,36 @@ impl Finishing {
         self.entry.clone()
     }
 
-    pub fn prefetch(&self, leader: &Leader) {
-        prefetch(&*self.participant);
-        for key in self.unstored.iter().filter_map(|it| it.1.first()) {
-            leader.locks.borrow().prefetch(key);
+    pub async fn conclude(self, leader: &Rc<Leader>) {
+        if self.entry().committed().await.is_ok() {
+            self.note_applied(leader);
         }
     }
 
-    pub async fn conclude(self, leader: &Rc<Leader>) {
-        if self.entry.committed().await.is_err() {
+    /// The same for some that share one entry.
+    pub async fn conclude_together(all: Vec<Self>, leader: &Rc<Leader>) {
+        let entry = all.first().expect("a list has a waiter").entry();
+        if entry.committed().await.is_err() {
             return;
         }
+        let mut rest = all.into_iter();
+        while rest.len() > 0 {
+            let next = rest.as_slice().iter().take(PREFETCHED_TOGETHER);
+            let keys = next.filter_map(|it| it.unstored.as_ref());
+            (keys.flat_map(|it| it.1.iter().take(PREFETCHED_TOGETHER)))
+                .for_each(|key| leader.locks.borrow().prefetch(key));
+            (rest.by_ref().take(PREFETCHED_TOGETHER)).for_each(|it| it.note_applied(leader));
+        }
+    }
+
+    fn note_applied(self, leader: &Rc<Leader>) {
         if let Some((at, keys)) = self.unstored {
             let mut locks = leader.locks.borrow_mut();
             keys.into_iter().for_each(|key| locks.note_stored(key, at));
         }
-        dismiss(leader, &self.participant, self.has_spilled);
+        if let Some(participant) = self.staying {
+            dismiss(leader, &participant, self.has_spilled);
+        }
     }
 }
 
@@ -178,19 +245,19 @@ fn note_owned_rows(leader: &Leader, participant: &Participant, at: Timestamp) {
     }
 }
 
-/// Releases all of its locks, and returns the keys at which it leaves unstored versions.
-fn release(
+/// Releases the rows that it has committed, and returns their keys, at which it leaves unstored versions.
+fn release_committed(
     leader: &Leader,
     participant: &Rc<Participant>,
     outcome: Outcome,
 ) -> Option<(Timestamp, Keys)> {
-    let mut locks = leader.locks.borrow_mut();
-    let unstored = match outcome {
-        Outcome::Committed(at) => Some((at, locks.release_committed(participant, at))),
-        Outcome::Aborted => None,
+    let Outcome::Committed(at) = outcome else {
+        return None;
     };
-    locks.release_all(participant);
-    unstored
+    Some((
+        at,
+        (leader.locks.borrow_mut()).release_committed(participant, at),
+    ))
 }
 
 fn finish_addition(leader: &Leader, txn: TxnId, addition: Addition, outcome: Outcome) {

@@ -31,7 +31,7 @@ mod write;
 pub use advance::{OpenSequence, advance, retrace};
 pub use attest::attest;
 pub use export::export;
-pub use finish::{Finishing, finish, finish_and_conclude};
+pub use finish::{Finishing, PREFETCHED_TOGETHER, finish, finish_and_conclude, prefetch_finishes};
 pub use fused::{fused, marked_fused};
 pub use holders::holders;
 pub use keep_alive::keep_alive;

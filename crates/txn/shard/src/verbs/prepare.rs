@@ -193,38 +193,56 @@ pub(super) fn log_parts(
     ticket: Ticket,
     row_locks: Option<RowLocks>,
 ) -> Option<Appended> {
-    let (txn, mut numbers) = (participant.txn, participant.next_part()..);
-    let mut last = None;
-    let mut log_part = |changes: Changes<(&Key, &RowWrite)>, row_locks| {
-        let number = numbers.next().expect("parts are fewer than their numbers");
-        let command = Command::Prepare(PartId { txn, number });
-        let part = Part {
-            ticket,
-            changes,
-            row_locks,
-        };
-        last = Some(leader.leadership.submit_value(&(command, part)));
-        number
-    };
-    let is_unlogged = participant.part().is_none();
+    let (txn, last) = (participant.txn, log_additions(leader, participant, ticket));
+    if participant.part().is_some() {
+        return last;
+    }
     let row_locks =
         row_locks.filter(|it| !it.is_empty() && !base::planted!("prepare-without-row-locks"));
     let row_locks = row_locks.map(|it| it.within(leader.node.settings.spill_bytes).into());
-    let has_writes =
-        is_unlogged && (row_locks.is_some() || !participant.holdings.keys().is_empty());
-    participant.holdings.log_additions(|addition| {
-        let increment = leader.locks.borrow().increment(addition).clone();
-        log_part(Changes::Addition(addition.key.clone(), increment), None)
-    });
-    if is_unlogged && leader.has_spilled(txn) {
+    let has_spilled = leader.has_spilled(txn);
+    if has_spilled {
         leader.spill(participant, None);
-        participant.note_part(log_part(Changes::Spilled, row_locks));
-    } else if has_writes {
-        let (locks, keys) = (leader.locks.borrow(), participant.holdings.keys());
-        let changes = Changes::Writes(locks.writes(txn, &keys));
-        participant.note_part(log_part(changes, row_locks));
     }
+    let (locks, keys) = (leader.locks.borrow(), participant.holdings.keys());
+    let changes = match has_spilled {
+        true => Changes::Spilled,
+        false if keys.is_empty() && row_locks.is_none() => return last,
+        false => Changes::Writes(locks.writes(txn, &keys)),
+    };
+    let number = participant.next_part();
+    participant.note_part(number);
+    let part = Part {
+        ticket,
+        changes,
+        row_locks,
+    };
+    Some(log_part(leader, PartId { txn, number }, part))
+}
+
+/// Proposes a part for each of its additions that has none. Returns the last entry.
+pub(super) fn log_additions(
+    leader: &Leader,
+    participant: &Participant,
+    ticket: Ticket,
+) -> Option<Appended> {
+    let (txn, mut numbers, mut last) = (participant.txn, participant.next_part().., None);
+    participant.holdings.log_additions(|addition| {
+        let number = numbers.next().expect("parts are fewer than their numbers");
+        let increment = leader.locks.borrow().increment(addition).clone();
+        let part = Part {
+            ticket,
+            changes: Changes::Addition(addition.key.clone(), increment),
+            row_locks: None,
+        };
+        last = Some(log_part(leader, PartId { txn, number }, part));
+        number
+    });
     last
+}
+
+fn log_part(leader: &Leader, id: PartId, part: Part<(&Key, &RowWrite)>) -> Appended {
+    (leader.leadership).submit_value(&(Command::Prepare(id), part))
 }
 
 pub async fn await_logged(

@@ -16,8 +16,10 @@ use protocol::{
     Savepoint, Search, Write, WriteBasis, Written, Wrote,
 };
 
+use super::backdate::Backdating;
 use crate::disk_room::IfFull;
 use crate::leader::Leader;
+use crate::locks::footprint::SMALL_BYTES;
 use crate::locks::participant::{Participant, Stage, WriteStatus};
 
 /// A large request lets the node's other work go on after this many rows, or fewer costly ones.
@@ -122,7 +124,13 @@ pub async fn write_rows(
     writer.backdated = backdated;
     let outcome = match request.savepoints {
         Some(_) => Box::pin(writer.change_rows_under_a_savepoint(request.changes)).await,
-        None => writer.change_rows(request.changes).await,
+        None if if_locked == IfLocked::Refuse => {
+            match writer.change_rows_at_once(&mut request.changes) {
+                Ok(false) => Box::pin(writer.change_rows(request.changes)).await,
+                outcome => outcome.map(drop),
+            }
+        }
+        None => Box::pin(writer.change_rows(request.changes)).await,
     };
     match outcome {
         Ok(()) => {
@@ -149,15 +157,25 @@ pub async fn write_rows(
             Err(conflict)
         }
         Err(refusal) => {
-            let (caller, now) = (request.caller, leader.node.host.now());
-            match leader.has_spilled(caller.txn) {
-                true => (leader.refusals).note_after_a_spill(caller.txn, progress, &refusal, now),
-                false => leader.refusals.note(caller, progress, &refusal, now),
-            }
-            (leader.locks.borrow_mut()).dismiss(&participant, refusal.clone());
+            dismiss_refused(leader, &participant, (request.caller, progress), &refusal);
             Err(refusal)
         }
     }
+}
+
+/// `progress` is what the refused request would have led to.
+fn dismiss_refused(
+    leader: &Leader,
+    participant: &Rc<Participant>,
+    (caller, progress): (Caller, Progress),
+    refusal: &Refusal,
+) {
+    let now = leader.node.host.now();
+    match leader.has_spilled(caller.txn) {
+        true => (leader.refusals).note_after_a_spill(caller.txn, progress, refusal, now),
+        false => leader.refusals.note(caller, progress, refusal, now),
+    }
+    (leader.locks.borrow_mut()).dismiss(participant, refusal.clone());
 }
 
 pub(super) fn find_or_enlist(
@@ -281,6 +299,67 @@ impl<'a> Writer<'a> {
         self.participant.check_writing()
     }
 
+    /// Says whether the change at this place in the request may be made, and since when its lock must
+    /// count as held if that is backdated.
+    fn begin_change(
+        &self,
+        place: usize,
+        key: &Key,
+        change: &Change,
+    ) -> Result<Option<Backdating>, Refusal> {
+        let leader = self.leader;
+        leader.node.check_disks(IfFull::for_change(key, change))?;
+        let backdated = self.backdated.filter(|it| {
+            let is_proxys =
+                it.proxy.is_some() && leader.locks.borrow().is_locked_for(self.participant, key);
+            place < it.count && !is_proxys
+        });
+        self.is_backdating.set(backdated.is_some());
+        Ok(backdated.map(|it| Backdating::of(change, it.since)))
+    }
+
+    fn check_backdating(&self, key: &Key, backdating: Option<Backdating>) -> Result<(), Refusal> {
+        backdating.map_or(Ok(()), |it| {
+            (self.leader).backdate(self.participant.txn, key, it)
+        })
+    }
+
+    /// Makes a small fused request's changes for as long as none has to wait, and says whether that was all
+    /// of them. Nearly every such request ends here. [`Self::change_rows`] goes on from where this stops.
+    fn change_rows_at_once(&self, changes: &mut [(Key, Change)]) -> Result<bool, Refusal> {
+        let (leader, participant) = (self.leader, self.participant);
+        let (node, done) = (&leader.node, participant.state().last_write.rows.len());
+        let is_small = changes.len() < node.settings.preview_rows.min(ROWS_IN_A_TURN)
+            && self.request_bytes <= SMALL_BYTES;
+        if !is_small || done > 0 || !leader.try_lease_for(participant.txn.start()) {
+            return Ok(false);
+        }
+        participant.expect_changes(changes.len());
+        let mut echoed_bytes = 0;
+        for (place, (key, change)) in changes.iter_mut().enumerate() {
+            if echoed_bytes >= node.settings.page_bytes.min(SMALL_BYTES)
+                || place > 0 && effort::is_slice_spent()
+                || node.wide_rows.has(key)
+            {
+                return Ok(false);
+            }
+            let backdated = self.begin_change(place, key, change)?;
+            let Some(outcome) = self.change_at_once(key, change)? else {
+                return Ok(false);
+            };
+            if !base::planted!("backdate-nothing-at-once") {
+                self.check_backdating(key, backdated)?;
+            }
+            echoed_bytes += outcome.row().map_or(0, |row| row.len());
+            participant.note_written(key.slot(), outcome);
+            if !participant.footprint.is_small() {
+                // The room that it takes is still to be checked.
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     async fn change_rows(&self, changes: Vec<(Key, Change)>) -> Result<(), Refusal> {
         let (leader, participant) = (self.leader, self.participant);
         let seen = self.caller.snapshot.max(participant.txn.start());
@@ -309,18 +388,9 @@ impl<'a> Writer<'a> {
                     .then_some(())
                     .ok_or(Refusal::Busy);
             }
-            leader.node.check_disks(IfFull::for_change(&key, &change))?;
-            let backdated = self.backdated.filter(|it| {
-                let is_proxys =
-                    it.proxy.is_some() && leader.locks.borrow().is_locked_for(participant, &key);
-                place < it.count && !is_proxys
-            });
-            self.is_backdating.set(backdated.is_some());
-            let backdated = backdated.map(|it| (change.clone(), it.since));
+            let backdated = self.begin_change(place, &key, &change)?;
             let outcome = self.change(&key, change, || preview.take(place)).await?;
-            if let Some((change, since)) = backdated {
-                leader.backdate(participant.txn, (&key, &change), since)?;
-            }
+            self.check_backdating(&key, backdated)?;
             echoed_bytes += outcome.row().map_or(0, |row| row.len());
             let is_stale = outcome == Written::Stale;
             participant.note_written(key.slot(), outcome);

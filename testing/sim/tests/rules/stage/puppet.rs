@@ -8,9 +8,10 @@ use std::time::Duration;
 use base::{KeySpan, Timestamp, TxnId};
 use oracle::{Answer, Decision, Ticket, Verdict};
 use protocol::{
-    Aim, Caller, Change, Finish, Found, Fused, KEEP_ALIVE_EVERY, KeepAlive, Mark, MarkedFused,
-    MarkedWrite, Mode, OnConflict, Outcome, PackedSelection, Prepare, Principals, Progress,
-    Promise, Read, Refusal, Route, Rows, Scan, ToShard, Watch, Watched, Write, WriteBasis,
+    Aim, Caller, Change, Finish, Finishes, Found, Fused, KEEP_ALIVE_EVERY, KeepAlive, Mark,
+    MarkedFused, MarkedWrite, Mode, OnConflict, Outcome, PackedSelection, Prepare, Principals,
+    Progress, Promise, Read, Refusal, Route, Rows, Scan, ToShard, Watch, Watched, Write,
+    WriteBasis,
 };
 use sim::Member;
 use types::{
@@ -305,7 +306,7 @@ impl<'a> Puppet<'a> {
 
     /// Tells one replica of the account's shard how it ended.
     pub fn tell_node(&self, node: &Member, account: Account, outcome: Outcome) {
-        let (route, verb) = (self.bank.route(account), self.news(outcome));
+        let (route, verb) = (self.bank.route(account), Finishes(vec![self.news(outcome)]));
         let link = self.bank.links.to(&node.address());
         link.send(&ToShard { route, verb });
     }
@@ -313,7 +314,8 @@ impl<'a> Puppet<'a> {
     /// The same, for one shard, which it may be wrong about.
     pub async fn finish_by(&self, route: Route, outcome: Outcome) {
         let leader = self.bank.cluster.leader(route.shard.into()).unwrap();
-        let (link, verb) = (self.bank.links.to(&leader.address()), self.news(outcome));
+        let link = self.bank.links.to(&leader.address());
+        let verb = Finishes(vec![self.news(outcome)]);
         link.send(&ToShard { route, verb });
         self.bank.sim.sleep(20 * MILLISECOND).await;
     }

@@ -157,7 +157,7 @@ impl Leader {
         let (txn, request) = (participant.txn, participant.writes());
         let rows: Vec<_> = {
             let (locks, keys) = (self.locks.borrow(), participant.holdings.keys());
-            let rows = locks.writes(txn, &keys).into_iter();
+            let rows = locks.writes::<Vec<_>>(txn, &keys).into_iter();
             rows.map(|(key, it)| (key.clone(), it.clone())).collect()
         };
         let encode = move || codec::encode(&(Command::Spill(txn), rows));
@@ -202,7 +202,10 @@ impl Leader {
         let mut command = codec::encode(&Command::Spill(txn));
         command.reserve(participant.footprint.bytes());
         participant.footprint.clear();
-        codec::encode_into(&self.locks.borrow().writes(txn, &keys), &mut command);
+        codec::encode_into(
+            &self.locks.borrow().writes::<Vec<_>>(txn, &keys),
+            &mut command,
+        );
         self.send_to_store(participant, command, keys, room);
     }
 
@@ -247,6 +250,9 @@ impl Leader {
 
     /// The other transactions that hold the row against `mode`, without a lock in memory.
     pub fn keepers(&self, asker: &Participant, key: &Key, mode: Mode) -> Vec<TxnId> {
+        if self.spills.borrow().open().next().is_none() && !self.locks.borrow().has_range_locks() {
+            return Vec::new();
+        }
         let spiller = self.spiller(key, asker.txn);
         let spiller = spiller.filter(|it| mode > Mode::KeyShare || self.has_spilled_key(*it, key));
         let range_lock_holders = self

@@ -176,6 +176,7 @@ impl Participant {
         self.silent_sweeps.set(0);
     }
 
+    #[inline]
     pub fn stage(&self) -> Stage {
         self.state().stage.clone()
     }
@@ -196,7 +197,7 @@ impl Participant {
     /// Ends its being [marked](Stage::Marked), if it is. Its coordinator or the oracle must have shown
     /// that it will not commit on that promise.
     pub fn unmark(&self) {
-        if matches!(self.stage(), Stage::Marked { .. }) {
+        if matches!(self.state().stage, Stage::Marked { .. }) {
             self.enter(Stage::Writing);
         }
     }
@@ -379,6 +380,12 @@ impl Participant {
         }
         last_write.status = WriteStatus::Running;
         true
+    }
+
+    /// Makes room for so many more changes, so that its lists need not grow step by step.
+    pub fn expect_changes(&self, count: usize) {
+        self.state.borrow_mut().last_write.rows.reserve_exact(count);
+        self.holdings.keys.borrow_mut().reserve_exact(count);
     }
 
     /// Says what the running request has made of its next row.

@@ -51,7 +51,11 @@ async fn assert_follows(bank: &Bank<'_>, whole: &[&str], rival: &[&str], ending:
 
 #[test]
 fn a_number_follows_those_of_writers_who_had_the_row_meanwhile() {
-    let bugs = ["draw-ahead-of-the-lock", "backdate-over-a-commit"];
+    let bugs = [
+        "draw-ahead-of-the-lock",
+        "backdate-over-a-commit",
+        "backdate-nothing-at-once",
+    ];
     tell_catching(&bugs, async |bank| {
         assert_follows(bank, &[PAY, POST], &[PAY, POST], "COMMIT").await;
     });

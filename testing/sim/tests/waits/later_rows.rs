@@ -5,7 +5,7 @@ use std::cell::Cell;
 use futures_lite::future::zip;
 use node::Settings;
 
-use crate::pair::{tell, tell_with};
+use crate::pair::{tell, tell_catching, tell_with};
 
 /// All of the rows are at one shard, and so are changed in the order of their keys.
 const SCHEMA: &str = "CREATE TABLE t (o int, id int, n int, PRIMARY KEY (o, id)); \
@@ -120,6 +120,20 @@ fn and_one_that_two_transactions_deleted_and_inserted() {
                        BEGIN; INSERT INTO t VALUES (1, 4, 7); COMMIT; SELECT pg_advisory_unlock(1)";
         pair.waiting(cursor, commits).await;
         assert_eq!(pair.second("FETCH ALL c").await, "2 100 4 7 6 0");
+    });
+}
+
+/// The insert is a transaction of its own, and so is sent in a fused request.
+#[test]
+fn an_addition_does_not_pay_a_row_that_a_blind_insert_put_in_a_deleted_ones_place() {
+    tell_catching("insert-at-once-over-a-deleted-row", SCHEMA, async |pair| {
+        pair.first(RESERVE).await;
+        pair.second("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT n FROM t")
+            .await;
+        pair.first("DELETE FROM t WHERE o = 1 AND id = 4").await;
+        pair.first("INSERT INTO t VALUES (1, 4, 7)").await;
+        let addition = "UPDATE t SET n = n + 1 WHERE o = 1 AND id = 4";
+        assert_eq!(pair.second(addition).await, "40001");
     });
 }
 

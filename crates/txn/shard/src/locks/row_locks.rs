@@ -194,10 +194,6 @@ impl Locks {
         }
     }
 
-    pub fn has_range_locks(&self) -> bool {
-        !self.range_locks.is_empty()
-    }
-
     pub(super) fn lift_range_locks(&mut self, txn: TxnId) {
         if !self.fingerprints.is_empty() {
             self.fingerprints.remove(&txn);

@@ -250,9 +250,6 @@ impl Leader {
 
     /// The other transactions that hold the row against `mode`, without a lock in memory.
     pub fn keepers(&self, asker: &Participant, key: &Key, mode: Mode) -> Vec<TxnId> {
-        if self.spills.borrow().open().next().is_none() && !self.locks.borrow().has_range_locks() {
-            return Vec::new();
-        }
         let spiller = self.spiller(key, asker.txn);
         let spiller = spiller.filter(|it| mode > Mode::KeyShare || self.has_spilled_key(*it, key));
         let range_lock_holders = self

@@ -817,14 +817,15 @@ fn a_wide_write_that_is_slow_to_arrive_costs_nobody_a_lock_and_is_not_blamed_for
         holder.run(lock).await.unwrap();
         jam_behind_wide_frames(bank);
         let update = wide_update();
+        // The last of these ends before the holder commits, since its reads must agree with each other.
         let reads = async {
-            loop {
+            let end = bank.sim.host().now() + 3 * SECOND;
+            while bank.sim.host().now() < end {
                 bank.within(100 * MILLISECOND, bystander.balances()).await;
                 bank.sim.sleep(50 * MILLISECOND).await;
             }
         };
-        let writing = bank.stalled(3 * SECOND, or(writer.run(&update), reads));
-        let writing = writing.await;
+        let (writing, ()) = join(bank.stalled(3 * SECOND, writer.run(&update)), reads).await;
         bank.cluster.network.release();
         holder.add(Bob, 10).await.unwrap();
         holder.run("COMMIT").await.unwrap();

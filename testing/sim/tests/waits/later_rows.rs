@@ -123,11 +123,15 @@ fn and_one_that_two_transactions_deleted_and_inserted() {
     });
 }
 
-/// The insert is a transaction of its own, and so is sent in a fused request.
+/// The insert is a transaction of its own, and earlier ones have left it a plan. So it is sent in a fused request.
 #[test]
 fn an_addition_does_not_pay_a_row_that_a_blind_insert_put_in_a_deleted_ones_place() {
     tell_catching("insert-at-once-over-a-deleted-row", SCHEMA, async |pair| {
         pair.first(RESERVE).await;
+        for id in 10..14 {
+            pair.first(&format!("INSERT INTO t VALUES (1, {id}, 7)"))
+                .await;
+        }
         pair.second("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT n FROM t")
             .await;
         pair.first("DELETE FROM t WHERE o = 1 AND id = 4").await;

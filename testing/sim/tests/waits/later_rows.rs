@@ -132,7 +132,12 @@ fn an_addition_does_not_pay_a_row_that_a_blind_insert_put_in_a_deleted_ones_plac
             pair.first(&format!("INSERT INTO t VALUES (1, {id}, 7)"))
                 .await;
         }
-        pair.second("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT n FROM t")
+        pair.second(
+            "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT n FROM t WHERE o = 1 AND id = 2",
+        )
+        .await;
+        // So the snapshot cannot move forward.
+        pair.first("UPDATE t SET n = 1 WHERE o = 1 AND id = 2")
             .await;
         pair.first("DELETE FROM t WHERE o = 1 AND id = 4").await;
         pair.first("INSERT INTO t VALUES (1, 4, 7)").await;

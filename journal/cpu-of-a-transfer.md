@@ -27,7 +27,7 @@ Across all of them, allocation is 3 to 4%, and `memmove` 2.6%. So a transfer tha
 
 The last is in the commit "Guide the distribution build by a profile". It instruments only the workspace, and trains on more than Quillpay. With so flat a profile it is the likeliest gain that is left.
 Its only runs were on a host that withheld about a quarter of the CPU, and they were slow: 14,000 to 42,000 a second for `guarded` at depth 16, and no latencies at all for `idempotent` with 2,048 clients. The cause was not found.
-The build with fat LTO that it was to be set beside had not ended after 15 minutes.
+The build with fat LTO that it was to be set beside had not ended after 15 minutes. It was [timed later, and kept](whole-program.md#chosen-now-thin-and-guided-by-a-profile).
 
 ## Not found
 

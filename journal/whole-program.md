@@ -18,10 +18,29 @@ during the first turn.
 
 Caching two variables and sparing each prepare a set of futures, which the last two rows have, won back little or nothing.
 
-## Chosen: fat
+## Chosen at first: fat
 
 It gives back the pipelined rate. It does not remove the new work: the older code would have gained from it too. The interactive rate stays
 about 7% lower, since every statement there takes the general path. The price is the build: six and a half minutes on a busy machine where
 thin takes under two, most of it on one core. Tests and the simulator do not pay it. For a quick release build, set `CARGO_PROFILE_RELEASE_LTO=thin`.
 
 Thin optimisation with one unit of code was not tried. Next to try for the interactive rate: a short path for a write to one named key.
+
+## Chosen now: thin, and guided by a profile
+
+By 0.5.0 the fat build had not ended after 15 minutes, so no package could be made. I did not look for the function that holds it up: all of a fat build's work is on one core, and the program has more than doubled.
+
+`./dev build --dist` now builds an instrumented program, trains it with `packaging/train`, and builds again with the counts. The training has queries, bulk writes, pgbench's own scripts in all three protocols, every style of transfer and a change feed.
+On 32 cores that took 12 minutes after RocksDB, with two other builds running beside its first half. The second build alone takes 4.
+
+These are three turns of 2.5 s each on 32 idle cores, with TLS, a million accounts and carried commits. All three builds are of one commit.
+
+| | `idempotent`, 2,040 clients: thousands a second | servers, µs each | `guarded`, 252 with 16 to a pipeline | servers, µs each | all nodes' memory, MB |
+|---|---|---|---|---|---|
+| thin | 114, 120, 121 | 177, 167, 166 | 199, 200, 202 | 110, 108, 108 | 1,590 |
+| thin, with huge pages for the heap (`thp:always`) | 117, 124, 127 | 177, 158, 158 | 190, 191, 204 | 112, 113, 106 | 2,510 |
+| **thin, with the profile** | **129, 138, 139** | 149, 137, 138 | **220, 228, 229** | 97, 94, 93 | 1,650 |
+
+So the profile gives 14% of the rate, and saves 13 to 17% of the CPU. Both loads are in the training.
+
+**Huge pages are not kept.** They gain 3 to 5% on one load and nothing on the other, for 130 MB more in each process, which a small node cannot spare.

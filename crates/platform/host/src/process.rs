@@ -125,6 +125,14 @@ pub fn restart() -> ! {
 
 #[expect(unsafe_code, reason = "the standard library has no `_exit`")]
 fn exit(status: i32) -> ! {
+    #[cfg(profile_generate)]
+    {
+        unsafe extern "C" {
+            safe fn __llvm_profile_write_file() -> libc::c_int;
+        }
+        // An instrumented build would write its counts from a handler that `_exit` does not run.
+        __llvm_profile_write_file();
+    }
     // The standard `exit` would run the store's static destructors under its running threads.
     // SAFETY: `_exit` has no preconditions.
     unsafe { libc::_exit(status) }

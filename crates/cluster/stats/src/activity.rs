@@ -132,6 +132,12 @@ impl Activity {
         assert!(self.client.set(client).is_ok(), "a session has one client");
     }
 
+    pub fn add_to_footprint(self: &Rc<Self>, footprint: &mut base::prefetch::Footprint) {
+        let calls = &self.progress.borrow().calls;
+        footprint.add(&**self);
+        footprint.add_room(calls, calls.capacity().min(USUAL_CALLS / 2));
+    }
+
     /// Takes its session out of the list, for good.
     pub fn unlist(&self) {
         if let Some(client) = self.client.get() {

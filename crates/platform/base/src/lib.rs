@@ -3,6 +3,7 @@
 //! Only a host touches the real clock, sockets, threads or randomness. That one rule lets the
 //! production code run under the simulator. This crate knows nothing of SQL, Raft or transactions.
 
+mod boxed;
 pub mod codec;
 pub mod effort;
 pub mod host;
@@ -18,6 +19,7 @@ mod time;
 mod version;
 pub mod waiting;
 
+pub use boxed::boxed;
 pub use effort::SharedCell;
 pub use host::{Host, LocalFuture, Phase};
 pub use ids::{

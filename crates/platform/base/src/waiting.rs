@@ -8,11 +8,12 @@
 use std::cell::RefCell;
 use std::future::{pending, poll_fn};
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use futures_lite::future::or;
-use tokio::sync::Notify;
 
 use crate::Host;
 
@@ -25,7 +26,19 @@ thread_local! {
 
 /// Hears that some work is waiting. It may be told from any thread.
 #[derive(Clone, Default)]
-pub struct Observer(Arc<Notify>);
+pub struct Observer(Arc<News>);
+
+#[derive(Default)]
+struct News {
+    is_unheard: AtomicBool,
+    watcher: Mutex<Option<Waker>>,
+}
+
+impl News {
+    fn watcher(&self) -> MutexGuard<'_, Option<Waker>> {
+        self.watcher.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
 
 impl Observer {
     /// The observer of the future that is being polled, if it has one.
@@ -34,17 +47,25 @@ impl Observer {
     }
 
     pub fn tell(&self) {
-        self.0.notify_one();
+        self.0.is_unheard.store(true, Ordering::SeqCst);
+        self.0.watcher().iter().for_each(Waker::wake_by_ref);
     }
 
-    /// Runs `work`, and calls `on_wait` whenever that says that it is waiting.
+    /// Runs `work`, and calls `on_wait` whenever that says that it is waiting. An observer watches one at a time.
     pub async fn watch<F: Future>(&self, work: Pin<&mut F>, on_wait: impl Fn()) -> F::Output {
-        let listening = async {
-            loop {
-                self.0.notified().await;
+        // Kept here too, so that most polls take no lock.
+        let mut registered: Option<Waker> = None;
+        let listening = poll_fn(|context| {
+            let (news, waker) = (&self.0, context.waker());
+            if !registered.as_ref().is_some_and(|it| it.will_wake(waker)) {
+                *news.watcher() = Some(registered.insert(waker.clone()).clone());
+            }
+            if news.is_unheard.load(Ordering::SeqCst) {
+                news.is_unheard.store(false, Ordering::SeqCst);
                 on_wait();
             }
-        };
+            Poll::Pending
+        });
         or(observed_by(Some(self.clone()), work), listening).await
     }
 }

@@ -55,6 +55,14 @@ impl Session {
         }
     }
 
+    /// Asks for its memory, which a thread with many connections has not kept in its cache.
+    pub fn prefetch(&self) {
+        match self {
+            Self::Client(connection) => base::prefetch::prefetch(&**connection),
+            Self::Server(connection) => base::prefetch::prefetch(&**connection),
+        }
+    }
+
     /// Takes in every whole record. Returns how many bytes were used: the rest, which may have
     /// been changed, must come first in the next call. After an error there must be no next call.
     pub fn advance(&mut self, records: &mut [u8], work: &mut Work) -> io::Result<(usize, Rest)> {

@@ -102,6 +102,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stream<S> {
 
     /// Reads the socket once, and opens every record that is then whole.
     fn poll_receive(&mut self, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
+        self.session.prefetch();
         RECORDS.with_borrow_mut(|records| {
             let kept = self.unopened.len();
             let wanted = out.remaining().clamp(MIN_READ_BYTES, CHUNK_BYTES);
@@ -172,6 +173,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stream<S> {
         if self.has_ended || self.is_shut_down {
             return Err(ErrorKind::BrokenPipe.into());
         }
+        self.session.prefetch();
         RECORDS.with_borrow_mut(|records| {
             let mut work = Work {
                 on_plaintext: &mut |plaintext| self.unread.extend_from_slice(plaintext),

@@ -110,7 +110,20 @@ impl Draft {
 
     /// Makes it that of the session's next transaction.
     pub fn end(&mut self) {
-        self.temporaries = std::mem::replace(self, Self::new()).temporaries.into_next();
+        // In place, since it is large, and every commit does this.
+        let Self {
+            premises,
+            has_read,
+            own,
+            logging,
+            keepers,
+            temporaries,
+        } = self;
+        *premises = Premises::default();
+        (*has_read, *own) = (false, None);
+        *logging = Logging::default();
+        *keepers = Vec::new();
+        *temporaries = std::mem::take(temporaries).into_next();
     }
 
     pub fn go_back_to(&mut self, saved: &Self) {

@@ -79,6 +79,10 @@ impl UnsolicitedQueue {
         self.0.waiting.borrow().bytes
     }
 
+    pub(crate) fn add_to_footprint(&self, footprint: &mut base::prefetch::Footprint) {
+        footprint.add(&*self.0);
+    }
+
     pub fn len(&self) -> usize {
         self.0.waiting.borrow().messages.len()
     }

@@ -28,10 +28,12 @@ impl Admission {
         Self { turns, timeout }
     }
 
+    /// One that needs no wait, if there is any.
+    pub fn free_turn(&self) -> Option<Turn<'_>> {
+        self.turns.try_acquire().ok()
+    }
+
     pub async fn turn(&self, host: &Host) -> Result<Turn<'_>, SqlError> {
-        if let Ok(turn) = self.turns.try_acquire() {
-            return Ok(turn);
-        }
         match host.timeout(self.timeout, self.turns.acquire()).await {
             Ok(Ok(turn)) => Ok(turn),
             _ => Err(SqlError::new(

@@ -93,7 +93,7 @@ impl Service {
         hang_up: HangUp,
         from: Option<SocketAddr>,
     ) {
-        let (input, output) = socket::split(Box::new(stream), hang_up);
+        let (input, output) = socket::split(stream, hang_up);
         self.host
             .spawn(startup::serve(self.clone(), from, None, input, output));
     }
@@ -105,7 +105,7 @@ impl Service {
         hang_up: HangUp,
         caller: Caller,
     ) {
-        let (input, output) = socket::split(Box::new(stream), hang_up);
+        let (input, output) = socket::split(stream, hang_up);
         self.host.spawn(startup::serve(
             self.clone(),
             Some(caller.address),
@@ -319,6 +319,10 @@ impl Seat {
     pub fn signaller(&self) -> impl Fn(Signal) + use<> {
         let cancellation = self.cancellation.clone();
         move |signal| cancellation.signal(signal)
+    }
+
+    pub fn add_to_footprint(&self, footprint: &mut base::prefetch::Footprint) {
+        footprint.add(&*self.cancellation);
     }
 
     /// Forgets a request that came while there was nothing to cancel.

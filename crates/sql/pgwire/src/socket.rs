@@ -4,18 +4,21 @@
 //!
 //! Once its client has logged in, each half is charged for its buffer, unless that is small.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::future::{pending, poll_fn};
 use std::io;
 use std::mem::{self, MaybeUninit};
 use std::ops::Range;
 use std::pin::Pin;
-use std::task::{Poll, ready};
+use std::rc::Rc;
+use std::task::{Context, Poll, ready};
 
 use base::LocalFuture;
+use base::prefetch::Footprint;
 use bytes::Bytes;
 use engine::{Charge, Memory};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf, ReadHalf, WriteHalf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use types::{SqlError, SqlState};
 
 use crate::error::Error;
@@ -39,10 +42,23 @@ impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
 /// Waits, without reading, until the client of a stream has gone. Not every stream can tell.
 pub type HangUp = Option<Box<dyn Fn() -> LocalFuture<'static, ()>>>;
 
-pub fn split(stream: Box<dyn Stream>, hang_up: HangUp) -> (Input, Output) {
-    let (reader, writer) = tokio::io::split(stream);
+/// Both halves are on one thread, so they share their stream with no lock.
+#[derive(Clone)]
+struct SharedStream(Rc<RefCell<dyn Stream>>);
+
+impl SharedStream {
+    async fn poll<T>(
+        &self,
+        mut operation: impl FnMut(Pin<&mut dyn Stream>, &mut Context<'_>) -> Poll<T>,
+    ) -> T {
+        poll_fn(|context| operation(Pin::new(&mut *self.0.borrow_mut()), context)).await
+    }
+}
+
+pub fn split(stream: impl Stream + 'static, hang_up: HangUp) -> (Input, Output) {
+    let stream = SharedStream(Rc::new(RefCell::new(stream)));
     let input = Input {
-        reader,
+        stream: stream.clone(),
         hang_up,
         framer: Framer::default(),
         peeked: VecDeque::new(),
@@ -50,7 +66,7 @@ pub fn split(stream: Box<dyn Stream>, hang_up: HangUp) -> (Input, Output) {
         charge: Charge::default(),
     };
     let output = Output {
-        writer,
+        stream,
         replies: Replies::default(),
         sent_bytes: 0,
         flushes: 0,
@@ -67,7 +83,7 @@ pub fn chargeable(bytes: usize) -> usize {
 }
 
 pub struct Input {
-    reader: ReadHalf<Box<dyn Stream>>,
+    stream: SharedStream,
     hang_up: HangUp,
     framer: Framer,
     /// Batches that have been cut from the buffer ahead of their turn.
@@ -168,23 +184,24 @@ impl Input {
 
     /// Reads through the stack, so that a connection needs no buffer while it waits.
     async fn read(&mut self, most_bytes: usize) -> Result<(), Error> {
-        poll_fn(|context| {
-            let mut space = [MaybeUninit::uninit(); READ_BYTES];
-            let mut space = ReadBuf::uninit(&mut space[..most_bytes]);
-            ready!(Pin::new(&mut self.reader).poll_read(context, &mut space))?;
-            if space.filled().is_empty() {
-                return Poll::Ready(Err(Error::Closed));
-            }
-            self.framer.push(space.filled());
-            self.receipts += 1;
-            Poll::Ready(Ok(()))
-        })
-        .await
+        self.stream
+            .poll(|stream, context| {
+                let mut space = [MaybeUninit::uninit(); READ_BYTES];
+                let mut space = ReadBuf::uninit(&mut space[..most_bytes]);
+                ready!(stream.poll_read(context, &mut space))?;
+                if space.filled().is_empty() {
+                    return Poll::Ready(Err(Error::Closed));
+                }
+                self.framer.push(space.filled());
+                self.receipts += 1;
+                Poll::Ready(Ok(()))
+            })
+            .await
     }
 }
 
 pub struct Output {
-    writer: WriteHalf<Box<dyn Stream>>,
+    stream: SharedStream,
     pub replies: Replies,
     /// How much of the replies an unfinished flush has sent.
     sent_bytes: usize,
@@ -209,6 +226,13 @@ pub struct Mark {
 impl Output {
     pub fn charge_to(&mut self, memory: &Memory) {
         self.charge = memory.charge();
+    }
+
+    /// Adds the stream, and as much of the buffer as a short answer takes.
+    pub fn add_to_footprint(&self, footprint: &mut Footprint) {
+        const SHORT_ANSWER_BYTES: usize = 192;
+        footprint.add(&*self.stream.0);
+        footprint.add_room(&self.replies.bytes, SHORT_ANSWER_BYTES);
     }
 
     /// Takes back what follows `mark`, and fails, if there is no memory to hold it until it is sent.
@@ -306,10 +330,11 @@ impl Output {
         self.tentative = None;
         (self.charge).set(chargeable(self.replies.bytes.len()).max(self.charge.bytes()));
         while self.sent_bytes < self.replies.bytes.len() {
-            match self
-                .writer
-                .write(&self.replies.bytes[self.sent_bytes..])
-                .await?
+            let unsent = &self.replies.bytes[self.sent_bytes..];
+            match (self
+                .stream
+                .poll(|it, context| it.poll_write(context, unsent)))
+            .await?
             {
                 0 => return Err(io::ErrorKind::WriteZero.into()),
                 written => self.sent_bytes += written,
@@ -317,12 +342,14 @@ impl Output {
         }
         self.replies.bytes.clear();
         self.sent_bytes = 0;
-        self.writer.flush().await
+        self.stream.poll(|it, context| it.poll_flush(context)).await
     }
 
     /// Ends the stream in good order.
     pub async fn close(&mut self) -> io::Result<()> {
-        self.writer.shutdown().await
+        self.stream
+            .poll(|it, context| it.poll_shutdown(context))
+            .await
     }
 
     pub fn is_full(&self) -> bool {

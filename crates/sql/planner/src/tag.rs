@@ -26,20 +26,28 @@ impl CommandTag {
             Plain(_) => 0,
         }
     }
+
+    /// The words that it prints, and the count that follows them after a space.
+    pub fn parts(self) -> (&'static str, Option<u64>) {
+        match self {
+            Self::Select(rows) => ("SELECT", Some(rows)),
+            Self::Insert(rows) => ("INSERT 0", Some(rows)),
+            Self::Update(rows) => ("UPDATE", Some(rows)),
+            Self::Merge(rows) => ("MERGE", Some(rows)),
+            Self::Delete(rows) => ("DELETE", Some(rows)),
+            Self::Copy(rows) => ("COPY", Some(rows)),
+            Self::Fetch(rows) => ("FETCH", Some(rows)),
+            Self::Move(rows) => ("MOVE", Some(rows)),
+            Self::Plain(name) => (name, None),
+        }
+    }
 }
 
 impl fmt::Display for CommandTag {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Select(rows) => write!(f, "SELECT {rows}"),
-            Self::Insert(rows) => write!(f, "INSERT 0 {rows}"),
-            Self::Update(rows) => write!(f, "UPDATE {rows}"),
-            Self::Merge(rows) => write!(f, "MERGE {rows}"),
-            Self::Delete(rows) => write!(f, "DELETE {rows}"),
-            Self::Copy(rows) => write!(f, "COPY {rows}"),
-            Self::Fetch(rows) => write!(f, "FETCH {rows}"),
-            Self::Move(rows) => write!(f, "MOVE {rows}"),
-            Self::Plain(name) => f.write_str(name),
+        match self.parts() {
+            (words, Some(rows)) => write!(f, "{words} {rows}"),
+            (words, None) => f.write_str(words),
         }
     }
 }

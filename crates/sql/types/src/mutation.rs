@@ -7,6 +7,8 @@ use crate::row::{self, RowWriter};
 use crate::{Constraints, Expr, Held, Modifier, Padding, SqlError, Type, Value};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+// One thread counts its references while another reads it, so an `Arc` must keep those in a cache line apart.
+#[repr(align(64))]
 pub struct Mutation {
     pub padding: Padding,
     pub filter: Option<Expr>,

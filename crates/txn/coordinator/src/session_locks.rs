@@ -64,6 +64,10 @@ impl SessionLocks {
         self.0.changed.wait_until(|| self.is_lost()).await;
     }
 
+    pub fn add_to_footprint(&self, footprint: &mut base::prefetch::Footprint) {
+        footprint.add(&*self.0);
+    }
+
     pub fn count(&self) -> usize {
         self.0.held.borrow().len()
     }

@@ -23,6 +23,7 @@ pub(crate) use parameters::{parameters_for, parameters_if_suited};
 
 use crate::execute::Executor;
 use crate::prepared::StatementCache;
+use crate::variables::RecentLogins;
 use crate::{Failure, Memory};
 
 #[derive(Clone, Debug)]
@@ -61,6 +62,7 @@ pub struct Engine {
     host: Host,
     executor: Rc<Executor>,
     statements: Rc<SharedCell<StatementCache>>,
+    recent_logins: Rc<RecentLogins>,
 }
 
 impl Engine {
@@ -80,6 +82,7 @@ impl Engine {
         let statements = StatementCache::new(memory.clone());
         let engine = Self {
             host: host.clone(),
+            recent_logins: Rc::default(),
             executor: Rc::new_cyclic(|itself| Executor {
                 catalogs: Catalogs::new(
                     host,
@@ -162,5 +165,9 @@ impl Engine {
 
     pub fn coordinator(&self) -> &Coordinator {
         &self.executor.coordinator
+    }
+
+    pub(crate) fn recent_logins(&self) -> &RecentLogins {
+        &self.recent_logins
     }
 }

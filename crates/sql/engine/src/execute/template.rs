@@ -142,16 +142,22 @@ impl Follower<'_> {
         let hoisted = self.hoist(mutate, parameters)?;
         let parameters = hoisted.as_ref().unwrap_or(parameters);
         let change = mutate.change(parameters)?;
-        let keys = access.keys(parameters)?;
+        let keys = access.few_keys(parameters)?;
         // A later write may depend on there being a row.
         Unexpected::unless(!keys.is_empty())?;
         if write.routing.is_none() {
-            return self.mutate_in(write.named_home(), (write, mutate), keys, &change, outcome);
+            return self.mutate_in(write.named_home(), (write, mutate), keys, change, outcome);
         }
         for key in keys {
             let located = write.in_partition(mutate, (&key, &change));
             let (home, key, change) = located.ok_or(Unexpected)?;
-            self.mutate_in(home, (write, mutate), [key], &change, outcome)?;
+            self.mutate_in(
+                home,
+                (write, mutate),
+                [key].into(),
+                Change::clone(&change),
+                outcome,
+            )?;
         }
         Ok(())
     }
@@ -161,13 +167,14 @@ impl Follower<'_> {
         &mut self,
         home: Home<'_>,
         (write, mutate): (&Write, &Mutate),
-        keys: impl IntoIterator<Item = Key>,
-        change: &Change,
+        keys: SmallVec<[Key; 1]>,
+        change: Change,
         outcome: &mut Outcome,
     ) -> Result<(), Unexpected> {
         let (builder, mut batch) = (ChangeBuilder { write }, Batch::default());
         let echoes = self.earlier_echoes + self.write_set.echoes()..;
-        for (key, echo) in keys.into_iter().zip(echoes) {
+        let changes = std::iter::repeat_n(change, keys.len());
+        for ((key, change), echo) in keys.into_iter().zip(changes).zip(echoes) {
             match (mutate.mutation.echo, &mut outcome.rows) {
                 (Echo::Row, Some(rows)) => rows.push(builder.late_row(home, &key, echo)?),
                 (Echo::Row, None) => {}

@@ -194,9 +194,10 @@ impl Session {
     /// Tells a new session which connection it is, and of how many at most.
     pub fn set_connection(&mut self, id: i32, max_connections: usize) -> Result<(), SqlError> {
         self.session_state.connection_id = id;
-        self.session_state
-            .variables
-            .state_max_connections(max_connections)
+        let variables = &mut self.session_state.variables;
+        variables.state_max_connections(max_connections)?;
+        variables.share_with(self.engine.recent_logins());
+        Ok(())
     }
 
     /// Gives it the flag by which a blind commit learns of a cancel, since that must not be dropped.
@@ -206,6 +207,21 @@ impl Session {
 
     pub fn set_encrypted(&mut self) -> Result<(), SqlError> {
         self.session_state.variables.state_encrypted()
+    }
+
+    /// Adds the memory outside itself that nearly every transaction touches.
+    pub fn add_to_footprint(&self, footprint: &mut base::prefetch::Footprint) {
+        let state = &self.session_state;
+        state.activity.add_to_footprint(footprint);
+        state.locks.add_to_footprint(footprint);
+        state.unsolicited.add_to_footprint(footprint);
+        state.variables.add_to_footprint(footprint);
+        state.calls.client_cursors.add_to_footprint(footprint);
+        footprint.add(&*state.draft);
+        footprint.add_shared(&*state.sequences.borrow());
+        footprint.add_shared(&self.state.savepoints.stack);
+        footprint.add_shared(&self.cancel);
+        self.state.statements.add_to_footprint(footprint);
     }
 
     pub fn block(&self) -> Block {

@@ -80,6 +80,18 @@ impl Statements {
         Ok(())
     }
 
+    /// Only a session with few statements is likely to use each one next.
+    pub fn add_to_footprint(&self, footprint: &mut base::prefetch::Footprint) {
+        const FEW: usize = 8;
+        footprint.add_shared(&self.named);
+        if self.named.len() <= FEW {
+            for statement in self.named.values() {
+                footprint.add(statement);
+                footprint.add_shared(statement);
+            }
+        }
+    }
+
     pub fn close_named(&mut self) {
         self.named = Rc::default();
         (self.named_bytes, self.named_held_bytes) = (0, 0);

@@ -300,7 +300,7 @@ impl Session {
     /// Drop this, and the outcome is unknown. `unnamed` is the statement that the pipeline leaves.
     pub async fn commit_pipeline(
         &mut self,
-        pipeline: Pipeline,
+        pipeline: Box<Pipeline>,
         unnamed: Option<Rc<Described>>,
     ) -> PipelineOutcome {
         if self.before_commit().await.is_err() {
@@ -322,6 +322,8 @@ impl Session {
         };
         let outcome = match outcome {
             Ok(commit) => {
+                // Another thread has received them.
+                (commit.echoes.iter()).for_each(|it| base::prefetch::prefetch(&it[..]));
                 self.activity().end_transaction(Ending::Commit);
                 for calls in transactions {
                     self.count(calls, "");

@@ -5,6 +5,7 @@
 mod identity;
 mod routine;
 mod rule;
+mod sharing;
 mod table;
 
 use std::cell::{Cell, Ref, RefCell};
@@ -19,6 +20,7 @@ use types::wire::Encoding;
 use types::{SqlError, SqlState, Vintage};
 
 pub use identity::Identity;
+pub use sharing::RecentLogins;
 pub use table::{
     DEFAULT_DEFERRABLE, DEFAULT_ISOLATION, DEFAULT_READ_ONLY, DEFERRABLE, ISOLATION, READ_ONLY,
 };
@@ -250,6 +252,11 @@ impl Variables {
 
     /// About how much memory its values take, leaving out those that it shares with `other`.
     pub fn bytes_apart_from(&self, other: Option<&Self>) -> usize {
+        let current = self.current.borrow();
+        let is_current = |it: &RefCell<Rc<Values>>| Rc::ptr_eq(&it.borrow(), &current);
+        if other.is_none() && is_current(&self.committed) && is_current(&self.lasting) {
+            return current.held_bytes();
+        }
         let (own, theirs) = (self.versions(), other.map(Self::versions));
         let is_new = |(place, values): &(usize, &Rc<Values>)| {
             let mut counted = own[..*place].iter().chain(theirs.iter().flatten());
@@ -257,6 +264,10 @@ impl Variables {
         };
         let new = own.iter().enumerate().filter(is_new);
         new.map(|(_, values)| values.held_bytes()).sum()
+    }
+
+    pub fn add_to_footprint(&self, footprint: &mut base::prefetch::Footprint) {
+        footprint.add_shared(&*self.current.borrow());
     }
 
     fn versions(&self) -> [Rc<Values>; 3] {

@@ -2,6 +2,10 @@
 //!
 //! A step is one message, or one statement of a simple query. When a step fails, its transaction is
 //! either run again unseen (`retry`), or reported, and all is skipped up to the next Sync.
+//!
+//! A thread has hundreds of connections, so each finds its state and its code gone from the processor's caches.
+//! It therefore asks for all of its state as it wakes. It also goes to the back of the run queue after it has read and
+//! before it writes, so that the connections of one turn all read, then all run, and then all write.
 
 mod answer;
 mod cursor;
@@ -17,18 +21,18 @@ mod simple;
 mod statement;
 mod template;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::effort;
-use base::prefetch::Span;
+use base::prefetch::Footprint;
 use base::waiting::{Observer, announced};
+use base::{boxed, effort};
 use engine::{Block, Cause, Charge, Failure, Lookahead, Reported, Session, Severity};
-use futures_lite::future::poll_once;
+use futures_lite::future::{poll_once, yield_now};
 use types::SqlError;
 
 use crate::admission::Turn;
@@ -43,6 +47,8 @@ use retry::{Attempt, Place};
 use simple::Query;
 
 const EFFORT_FOR_A_STEP: usize = 2048;
+/// How often a connection looks again at where its state lies, since a buffer may move, or a statement be prepared.
+const BATCHES_BETWEEN_SURVEYS: u64 = 16;
 
 pub struct Connection<'a> {
     service: &'a Service,
@@ -147,12 +153,14 @@ impl<'a> Connection<'a> {
 
     /// Serves the client until it leaves. Whatever it has not committed is then rolled back.
     pub async fn serve(&mut self) -> Result<Infallible, Error> {
-        // Hundreds of other connections have run since it was last woken.
-        let state = [Span::of(self), Span::of(self.input), Span::of(self.output)];
+        let (observer, turn) = (Observer::default(), self.turn.clone());
+        let footprint = RefCell::<Footprint>::default();
         let Err(mut ending) = {
-            let mut serving = pin!(self.serve_batches());
+            let serving = pin!(self.serve_batches(&footprint));
+            let mut serving = pin!(observer.watch(serving, || turn.set(None)));
             poll_fn(|context| {
-                state.into_iter().for_each(Span::prefetch);
+                // Hundreds of other connections have run since it was last woken.
+                footprint.borrow().prefetch();
                 serving.as_mut().poll(context)
             })
             .await
@@ -163,27 +171,51 @@ impl<'a> Connection<'a> {
         Err(ending)
     }
 
-    async fn serve_batches(&mut self) -> Result<Infallible, Error> {
+    async fn serve_batches(&mut self, footprint: &RefCell<Footprint>) -> Result<Infallible, Error> {
         self.output.replies.names_arrays_of_domains = self.session.names_arrays_of_domains();
         if self.session.may_have_news() {
             Box::pin(self.tell_news()).await?;
         }
         self.say_ready();
-        let (observer, turn) = (Observer::default(), self.turn.clone());
+        let mut batches = 0_u64;
         loop {
             self.seat.unless_expelled(self.output.flush()).await?;
             self.output.shrink();
+            if batches.is_multiple_of(BATCHES_BETWEEN_SURVEYS) {
+                self.survey(&mut footprint.borrow_mut());
+            }
+            batches += 1;
             self.progress.batch = self.next_batch().await?;
             self.seat.ignore_cancellation();
             self.session.activity().begin_batch();
-            // Boxed, so that an idle connection does not hold the state of a running statement.
-            let mut batch = Box::pin(self.run_batch());
-            observer.watch(batch.as_mut(), || turn.set(None)).await?;
+            yield_now().await;
+            self.commit_whole_transactions().await?;
+            if self.progress.has_steps() {
+                // Boxed, so that an idle connection does not hold the state of a running statement.
+                boxed(|| self.run_steps()).await?;
+            }
+            self.end_batch().await?;
+            yield_now().await;
         }
     }
 
-    async fn run_batch(&mut self) -> Result<(), Error> {
-        let mut attempt = Attempt::default();
+    /// Finds where the state lies that a batch is likely to touch.
+    fn survey(&self, footprint: &mut Footprint) {
+        footprint.clear();
+        footprint.add(self);
+        footprint.add(&*self.input);
+        footprint.add(&*self.output);
+        footprint.add(&*self.turn);
+        self.output.add_to_footprint(footprint);
+        self.seat.add_to_footprint(footprint);
+        self.progress.portals.add_to_footprint(footprint);
+        self.session.add_to_footprint(footprint);
+    }
+
+    /// Goes on to the batch's end, or makes ready for the next step that must take the plain path.
+    /// Returns whether it has dealt with any transaction on the way.
+    async fn commit_whole_transactions(&mut self) -> Result<bool, Error> {
+        let mut has_dealt = false;
         while self.progress.has_steps() {
             self.dismissal.end_statement();
             // A tag that may have to be taken back waits for one more step.
@@ -197,11 +229,21 @@ impl<'a> Connection<'a> {
             if effort::is_slice_spent() {
                 Box::pin(self.service.host.give_way()).await;
             }
-            if self.may_follow_templates() && self.follow_templates().await? {
-                // What has committed must never be run again.
-                attempt = Attempt::default();
-                continue;
+            let Some(following) = self.follow_templates() else {
+                break;
+            };
+            if !following.await? {
+                break;
             }
+            has_dealt = true;
+        }
+        Ok(has_dealt)
+    }
+
+    /// Runs the rest of the batch, whose next step takes the plain path.
+    async fn run_steps(&mut self) -> Result<(), Error> {
+        let mut attempt = Attempt::default();
+        while self.progress.has_steps() {
             self.note_start(&mut attempt);
             self.note_step(&mut attempt);
             let outcome = match self.step().await {
@@ -240,8 +282,12 @@ impl<'a> Connection<'a> {
                 }
                 Err(ending) => return Err(ending),
             }
+            if self.commit_whole_transactions().await? {
+                // What has committed must never be run again.
+                attempt = Attempt::default();
+            }
         }
-        self.end_batch().await
+        Ok(())
     }
 
     async fn end_batch(&mut self) -> Result<(), Error> {

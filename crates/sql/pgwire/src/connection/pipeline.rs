@@ -4,7 +4,9 @@
 //! refused together are tried again in halves, so only a lone transaction ever meets an error, and
 //! does so on the plain path. Nothing else of the client's runs until the commit has ended.
 
-use base::effort;
+use base::{boxed, effort};
+use std::pin::Pin;
+
 use base::waiting::announced;
 use engine::{Cause, Failure, Pipeline, PipelineOutcome, WantedNumbers};
 use futures_lite::future::{or, poll_once};
@@ -17,7 +19,7 @@ use crate::socket::Mark;
 use crate::wire::Batch;
 
 /// Some transactions, how many they are, and where the last ends.
-type Gathered = (Pipeline, usize, Position);
+type Gathered = (Box<Pipeline>, usize, Position);
 
 /// How many transactions a connection may commit together. It halves at a refusal, and then grows.
 #[derive(Clone, Copy)]
@@ -39,7 +41,7 @@ impl Default for Window {
 
 impl Connection<'_> {
     /// Whether the next step may begin a transaction that follows templates.
-    pub(super) fn may_follow_templates(&self) -> bool {
+    fn may_follow_templates(&self) -> bool {
         let progress = &self.progress;
         let begins = || matches!(progress.batch.tags().next(), Some(b'P' | b'B'));
         self.session.may_follow_templates()
@@ -48,13 +50,26 @@ impl Connection<'_> {
             && !self.seat.is_cancelled()
     }
 
-    /// Returns false if the next transaction must take the plain path.
-    pub(super) async fn follow_templates(&mut self) -> Result<bool, Error> {
-        let mark = self.output.mark();
-        let mut pipeline = None;
-        let Some(first) = self.gather_first(&mut pipeline) else {
-            return Ok(false);
-        };
+    /// Gathers the next transaction, and returns the work of committing it. If there is none, or it comes
+    /// to false, that transaction must take the plain path.
+    pub(super) fn follow_templates(
+        &mut self,
+    ) -> Option<Pin<Box<impl Future<Output = Result<bool, Error>>>>> {
+        if !self.may_follow_templates() {
+            return None;
+        }
+        let (mark, mut pipeline) = (self.output.mark(), None);
+        let first = self.gather_first(&mut pipeline)?;
+        Some(boxed(move || self.commit_from(first, pipeline, mark)))
+    }
+
+    /// `pipeline` has the `first` transaction if that is whole. Its answers follow `mark`.
+    async fn commit_from(
+        &mut self,
+        first: First,
+        pipeline: Option<Box<Pipeline>>,
+        mark: Mark,
+    ) -> Result<bool, Error> {
         self.time_spent = self.time_spent_blind();
         let began = (self.session.statement_timeout()).map(|_| self.service.host.now());
         let ready = match first {
@@ -62,7 +77,7 @@ impl Connection<'_> {
                 let gathered = self.gather_more(pipeline, end, self.window.0);
                 self.make_ready(gathered, mark).await
             }
-            First::Paused(paused) => Box::pin(self.draw_and_go_on(*paused, mark)).await,
+            First::Paused(paused) => boxed(|| self.draw_and_go_on(paused, mark)).await,
         };
         let (pipeline, count, end) = match ready {
             Ok(Some(gathered)) => gathered,
@@ -143,20 +158,20 @@ impl Connection<'_> {
     /// Draws the numbers that are forecast for a lone transaction, and gathers the rest of it.
     async fn draw_and_go_on(
         &mut self,
-        (reading, mut wanted): (Reading, WantedNumbers),
+        mut paused: Box<(Reading, WantedNumbers)>,
         mark: Mark,
     ) -> Result<Option<Gathered>, Error> {
         self.take_turn().await?;
-        if !self.draw(&mut wanted).await? {
+        if !self.draw(&mut paused.1).await? {
             self.output.rewind(mark);
             return Ok(None);
         }
-        if let Some((pipeline, end)) = self.gather_rest(reading, mark) {
+        if let Some((pipeline, end)) = self.gather_rest(paused.0, mark) {
             self.is_pipelining = self.has_more_after(&end);
             return Ok(Some((pipeline, 1, end)));
         }
         base::rare!("postgres: a forecast of a template's numbers is wrong");
-        wanted.note_miss();
+        paused.1.note_miss();
         self.session.give_back_numbers().await;
         let gathered = self.gather_all(1);
         self.make_ready(gathered, mark).await
@@ -207,7 +222,7 @@ impl Connection<'_> {
     /// Adds to a `pipeline` of one transaction, which ends at `end`, until it has `most`.
     fn gather_more(
         &mut self,
-        mut pipeline: Option<Pipeline>,
+        mut pipeline: Option<Box<Pipeline>>,
         mut end: Position,
         most: usize,
     ) -> Option<Gathered> {

@@ -82,6 +82,10 @@ impl Portals {
         Ok(())
     }
 
+    pub fn add_to_footprint(&self, footprint: &mut base::prefetch::Footprint) {
+        footprint.add_shared(&self.named);
+    }
+
     pub fn get(&self, name: &str) -> Result<&Portal, SqlError> {
         self.find(name, "portal")
     }

@@ -4,7 +4,7 @@ use std::future::pending;
 use std::pin::pin;
 use std::time::Duration;
 
-use base::Host;
+use base::{Host, boxed};
 use engine::ast::{CopyOption, Discard, Execute, Prepare, Sequel, SessionStatement, Statement};
 use engine::{Block, CommandTag, Failure, Origin, Prepared, Session, Severity};
 use futures_lite::future::or;
@@ -71,8 +71,13 @@ impl Connection<'_> {
             let Service {
                 host, admission, ..
             } = self.service;
-            let stop = interruption(host, &self.seat, self.time_left());
-            let turn = or(async { Ok(admission.turn(host).await?) }, stop).await?;
+            let turn = match admission.free_turn() {
+                Some(turn) => turn,
+                None => {
+                    let stop = interruption(host, &self.seat, self.time_left());
+                    Box::pin(or(async { Ok(admission.turn(host).await?) }, stop)).await?
+                }
+            };
             self.turn.set(Some(turn));
             self.is_admitted = true;
         }
@@ -204,7 +209,7 @@ impl Connection<'_> {
         let lookahead = self.progress.lookahead();
         // Boxed, since the futures around it are copied whole at every step, even one that runs nothing.
         let work =
-            Box::pin((self.session).execute(prepared, origin, parameters, lookahead, &mut answer));
+            boxed(|| (self.session).execute(prepared, origin, parameters, lookahead, &mut answer));
         interruptible_past(&shield, &self.service.host, work, stop, self.input).await
     }
 

@@ -59,10 +59,10 @@ pub(super) enum First {
 
 impl Reading {
     /// For one that has been read to its end, which is returned.
-    fn add_to(self, pipeline: &mut Option<Pipeline>) -> Result<Position, Unexpected> {
+    fn add_to(self, pipeline: &mut Option<Box<Pipeline>>) -> Result<Position, Unexpected> {
         match pipeline {
             Some(pipeline) => pipeline.push(self.txn)?,
-            None => *pipeline = Some(Pipeline::new(self.txn)?),
+            None => *pipeline = Some(Box::new(Pipeline::new(self.txn)?)),
         }
         Ok(self.at)
     }
@@ -101,17 +101,17 @@ impl Connection<'_> {
     pub(super) fn gather(
         &mut self,
         start: Position,
-        pipeline: &mut Option<Pipeline>,
+        pipeline: &mut Option<Box<Pipeline>>,
     ) -> Option<Position> {
         self.attempt(self.output.mark(), |this| {
-            let mut reading = this.begin_reading(start, pipeline.as_ref());
-            this.read_transaction(&mut reading, pipeline.as_ref(), false)?;
+            let mut reading = this.begin_reading(start, pipeline.as_deref());
+            this.read_transaction(&mut reading, pipeline.as_deref(), false)?;
             reading.add_to(pipeline)
         })
     }
 
     /// The same for the next transaction. If that is likely to come alone, this stops where its numbers can be drawn.
-    pub(super) fn gather_first(&mut self, pipeline: &mut Option<Pipeline>) -> Option<First> {
+    pub(super) fn gather_first(&mut self, pipeline: &mut Option<Box<Pipeline>>) -> Option<First> {
         self.attempt(self.output.mark(), |this| {
             let mut reading = this.begin_reading(this.position(), None);
             Ok(
@@ -128,14 +128,14 @@ impl Connection<'_> {
         &mut self,
         mut reading: Reading,
         mark: Mark,
-    ) -> Option<(Pipeline, Position)> {
+    ) -> Option<(Box<Pipeline>, Position)> {
         self.attempt(mark, |this| {
             let mut pipeline = None;
             this.read_transaction(&mut reading, None, false)?;
             let end = reading.add_to(&mut pipeline)?;
             Ok((
                 pipeline
-                    .filter(Pipeline::has_its_numbers)
+                    .filter(|it| it.has_its_numbers())
                     .ok_or(Unexpected)?,
                 end,
             ))
@@ -183,8 +183,11 @@ impl Connection<'_> {
             }
             let step = if let Some(query) = reading.at.query.take() {
                 self.read_statement(reading, query)?
-            } else if let Some(frame) = reading.at.batch.next() {
-                self.read_message(reading, &frame)?
+            } else if !reading.at.batch.is_empty() {
+                let mut batch = std::mem::take(&mut reading.at.batch);
+                let step = batch.lend_next(|frame| self.read_message(reading, frame));
+                reading.at.batch = batch;
+                step.ok_or(Unexpected)??
             } else {
                 Unexpected::unless(earlier.is_some())?;
                 self.read_next_batch(reading)?
@@ -210,7 +213,11 @@ impl Connection<'_> {
         Ok(Step::GoesOn)
     }
 
-    fn read_message(&mut self, reading: &mut Reading, frame: &Frame) -> Result<Step, Unexpected> {
+    fn read_message(
+        &mut self,
+        reading: &mut Reading,
+        frame: &Frame<&[u8]>,
+    ) -> Result<Step, Unexpected> {
         Unexpected::unless(!frame.is_dropped && frame.body.len() <= MAX_MESSAGE_BYTES)?;
         reading.at.owes_ready |= frame.awaits_ready();
         // By reference, since a request is large and few are Binds.

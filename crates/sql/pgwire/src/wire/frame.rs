@@ -26,14 +26,22 @@ const FULL_BATCH_BYTES: usize = 1 << 20;
 const DROPPED: u8 = 0x80;
 
 /// One message, not yet decoded. It shares the memory into which it was read.
-pub struct Frame {
+pub struct Frame<Body = Bytes> {
     pub tag: u8,
-    pub body: Bytes,
+    pub body: Body,
     /// There was no memory for it, and its body is empty.
     pub is_dropped: bool,
 }
 
-impl Frame {
+impl<Body> Frame<Body> {
+    fn new(tag: u8, body: Body) -> Self {
+        Self {
+            tag: tag & !DROPPED,
+            body,
+            is_dropped: tag & DROPPED != 0,
+        }
+    }
+
     /// Whether the client waits to hear that the server is ready again, even if this is malformed.
     pub fn awaits_ready(&self) -> bool {
         matches!(self.tag, b'S' | b'Q' | b'F')
@@ -81,6 +89,14 @@ impl Batch {
         matches!(*self.frames, [b'S', 0, 0, 0, 4])
     }
 
+    /// Takes off the next message, and lends it to `read`. That spares counting a reference to its bytes.
+    pub fn lend_next<T>(&mut self, read: impl FnOnce(&Frame<&[u8]>) -> T) -> Option<T> {
+        let (tag, body) = self.messages().next()?;
+        let (length, outcome) = (HEADER_BYTES + body.len(), read(&Frame::new(tag, body)));
+        self.frames.advance(length);
+        Some(outcome)
+    }
+
     /// The tag of each message that is left.
     pub fn tags(&self) -> impl Iterator<Item = u8> {
         self.messages().map(|(tag, _)| tag)
@@ -117,11 +133,7 @@ impl Iterator for Batch {
         let tag = self.frames.try_get_u8().ok()?;
         let length = self.frames.get_u32() as usize;
         let body = self.frames.split_to(length - size_of::<u32>());
-        Some(Frame {
-            tag: tag & !DROPPED,
-            body,
-            is_dropped: tag & DROPPED != 0,
-        })
+        Some(Frame::new(tag, body))
     }
 }
 
@@ -372,7 +384,7 @@ mod tests {
             tag in prop::sample::select(b"QPBDECHSXdcfF".to_vec()),
             body in prop::collection::vec(prop::sample::select(vec![0, 0, 0, 1, 2, b'S', 255]), 0..40),
         ) {
-            let _ = Request::decode(&Frame { tag, body: body.into(), is_dropped: false });
+            let _ = Request::decode(&Frame::new(tag, body));
         }
     }
 }

@@ -1,7 +1,6 @@
 //! What the server says, encoded straight into a buffer.
 
 use std::borrow::Cow;
-use std::io::Write;
 
 use bytes::{Buf, BufMut, Bytes};
 use catalog::Catalog;
@@ -47,7 +46,7 @@ pub struct Replies {
 
 impl Replies {
     pub fn bare(&mut self, message: Bare) {
-        self.message(message as u8, |_| ());
+        self.bytes.extend_from_slice(&[message as u8, 0, 0, 0, 4]);
     }
 
     /// Answers a request for encryption. This alone is a single byte, not a message.
@@ -118,12 +117,18 @@ impl Replies {
             Block::Implicit | Block::Explicit => b'T',
             Block::Failed => b'E',
         };
-        self.message(b'Z', |out| out.push(status));
+        self.bytes.extend_from_slice(&[b'Z', 0, 0, 0, 5, status]);
     }
 
     pub fn command_complete(&mut self, tag: CommandTag) {
+        let (words, rows) = tag.parts();
         self.message(b'C', |out| {
-            write!(out, "{tag}\0").expect("a vector takes any write")
+            out.extend_from_slice(words.as_bytes());
+            if let Some(rows) = rows {
+                out.push(b' ');
+                out.extend_from_slice(itoa::Buffer::new().format(rows).as_bytes());
+            }
+            out.push(0);
         });
     }
 
@@ -309,11 +314,9 @@ fn put_string(out: &mut Vec<u8>, text: &str) {
 
 /// A NUL inside would end the string early, and the client would misread all that follows.
 fn put_string_in(encoding: Encoding, out: &mut Vec<u8>, text: &str) {
-    out.extend(
-        as_near_as_possible(encoding, text)
-            .iter()
-            .filter(|byte| **byte != 0),
-    );
+    for part in as_near_as_possible(encoding, text).split(|byte| *byte == 0) {
+        out.extend_from_slice(part);
+    }
     out.push(0);
 }
 

@@ -1,5 +1,7 @@
 //! What a client may ask. Every field borrows from its frame, and every length is checked.
 
+use std::ops::Deref;
+
 use smallvec::SmallVec;
 use types::wire::{Format, utf8};
 use types::{SqlError, SqlState};
@@ -26,7 +28,7 @@ pub struct Parse<'a> {
     pub statement: &'a str,
     pub text: &'a str,
     /// Zero, like a missing one, leaves a parameter's type to be inferred.
-    pub parameter_oids: Vec<u32>,
+    pub parameter_oids: SmallVec<[u32; 8]>,
 }
 
 pub struct Bind<'a> {
@@ -68,7 +70,7 @@ impl Formats {
 }
 
 impl<'a> Request<'a> {
-    pub fn decode(frame: &'a Frame) -> Result<Self, SqlError> {
+    pub fn decode(frame: &'a Frame<impl Deref<Target = [u8]>>) -> Result<Self, SqlError> {
         let mut body = Fields(&frame.body);
         let request = match frame.tag {
             b'Q' => Self::Query(body.string()?),
@@ -116,6 +118,10 @@ impl<'a> Fields<'a> {
     }
 
     pub fn string(&mut self) -> Result<&'a str, SqlError> {
+        if let [0, rest @ ..] = self.0 {
+            self.0 = rest;
+            return Ok("");
+        }
         let length = self.0.iter().position(|&byte| byte == 0);
         let text = self.bytes(length.ok_or_else(|| violation("invalid string in message"))?)?;
         self.bytes(1)?;
@@ -139,14 +145,15 @@ impl<'a> Fields<'a> {
     }
 
     /// A count, then as many items.
-    fn list<T, List: Default + Extend<T>>(
+    #[inline]
+    fn list<T>(
         &mut self,
         item: impl Fn(&mut Self) -> Result<T, SqlError>,
-    ) -> Result<List, SqlError> {
+    ) -> Result<SmallVec<[T; 8]>, SqlError> {
         let count = u16::from_be_bytes(self.array()?);
-        let mut list = List::default();
+        let mut list = SmallVec::new();
         for _ in 0..count {
-            list.extend([item(self)?]);
+            list.push(item(self)?);
         }
         Ok(list)
     }

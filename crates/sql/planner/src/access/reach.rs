@@ -56,7 +56,12 @@ impl Access {
 
     /// The keys of an access that [names whole ones](Self::names_whole_keys), in order.
     pub fn keys(&self, parameters: &[Value]) -> Result<Vec<Key>, SqlError> {
-        let mut keys = Vec::new();
+        self.few_keys(parameters).map(SmallVec::into_vec)
+    }
+
+    /// The same, with no allocation if there is only one.
+    pub fn few_keys(&self, parameters: &[Value]) -> Result<SmallVec<[Key; 1]>, SqlError> {
+        let mut keys = SmallVec::<[Key; 1]>::new();
         for way in &self.ways {
             let prefixes = self.prefixes(way, parameters)?;
             keys.extend(

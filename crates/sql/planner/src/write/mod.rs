@@ -189,8 +189,8 @@ impl Mutate {
         Ok(Change::Mutate(self.sent().clone(), parameters))
     }
 
-    pub fn add(&self, key: Key, change: &Change, batch: &mut Batch) {
-        batch.add_heavy(key, change.clone(), self.mutation_bytes);
+    pub fn add(&self, key: Key, change: Change, batch: &mut Batch) {
+        batch.add_heavy(key, change, self.mutation_bytes);
     }
 
     /// The rows that it may change, if it [searches](Keys::Found) for them.

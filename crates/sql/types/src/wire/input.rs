@@ -109,6 +109,27 @@ fn parse_boolean(text: &str) -> Result<bool, SqlError> {
     Ok(is_true)
 }
 
+/// The commonest parameter: an integer that is in range, and is only digits after an optional minus.
+pub(super) fn plain_integer(ty: Type, bytes: &[u8]) -> Option<Value> {
+    /// So many digits cannot overflow a `u64`.
+    const MAX_DIGITS: usize = 19;
+    let digits = bytes.strip_prefix(b"-").unwrap_or(bytes);
+    if !ty.is_integer() || !(1..=MAX_DIGITS).contains(&digits.len()) {
+        return None;
+    }
+    let append = |sum: u64, byte: &u8| {
+        byte.is_ascii_digit()
+            .then(|| sum * 10 + u64::from(byte - b'0'))
+    };
+    let magnitude = i64::try_from(digits.iter().try_fold(0, append)?).ok()?;
+    let integer = if digits.len() < bytes.len() {
+        -magnitude
+    } else {
+        magnitude
+    };
+    ty.narrow(integer.into()).ok()
+}
+
 fn parse_integer(ty: Type, text: &str) -> Result<Value, SqlError> {
     let signed = trim(text);
     let (digits, junk) = split_digits(signed.strip_prefix(['+', '-']).unwrap_or(signed));

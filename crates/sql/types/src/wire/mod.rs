@@ -33,6 +33,12 @@ pub enum Format {
 
 /// Reads a parameter, a literal or a field of `COPY` that is not null. It may [pause](effort::pause).
 pub fn read(ty: Type, format: Format, bytes: &[u8], style: &Style) -> Result<Value, SqlError> {
+    if format == Format::Text
+        && let Some(integer) = input::plain_integer(ty, bytes)
+    {
+        effort::spend(BYTE * (size_of::<Value>() + bytes.len()));
+        return Ok(integer);
+    }
     read_for(ty, None, format, bytes, style)
 }
 

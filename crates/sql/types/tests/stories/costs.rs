@@ -230,3 +230,18 @@ fn a_jsonb_of_an_unknown_version_is_the_clients_mistake() {
     .unwrap_err();
     assert_eq!(error.state, types::SqlState::INVALID_BINARY_REPRESENTATION);
 }
+
+/// A parameter that is only digits is read by a shortcut, which a literal does not take.
+#[test]
+fn an_integer_parameter_is_read_as_the_same_literal_is() {
+    let edges = [0, 9, 1 << 15, 1 << 31, 1 << 63, 1 << 64, 10_i128.pow(19)];
+    let numbers = edges.into_iter().flat_map(|it| it - 1..=it + 1);
+    let spell = |it| ["", "-", "+", "--", "0", " "].map(|prefix| format!("{prefix}{it}"));
+    let odd = ["", "-", "1 ", "1x", "1.0", "1_0", "\u{661}"].map(String::from);
+    for text in numbers.flat_map(spell).chain(odd) {
+        for ty in [Type::SmallInt, Type::Integer, Type::BigInt, Type::Oid] {
+            let read = wire::read(ty, wire::Format::Text, text.as_bytes(), &Default::default());
+            assert_eq!(read, wire::parse(ty, &text), "{text:?} as {ty}");
+        }
+    }
+}

@@ -21,7 +21,7 @@ struct Column {
 
 #[derive(Clone, Debug)]
 enum Event {
-    Arrive(Mutation),
+    Arrive(Box<Mutation>),
     Commit(Index),
     Abort(Index),
 }
@@ -170,7 +170,7 @@ fn any_story() -> impl Strategy<Value = (Bytes, Vec<Event>)> {
         let arrival =
             arrival.prop_map(move |(both, some)| update(both[some].into(), checks.clone()));
         let event = prop_oneof![
-            4 => arrival.prop_map(Event::Arrive),
+            4 => arrival.prop_map(|it| Event::Arrive(it.into())),
             1 => any::<Index>().prop_map(Event::Commit),
             1 => any::<Index>().prop_map(Event::Abort),
         ];
@@ -202,7 +202,7 @@ fn play(mut row: Bytes, events: Vec<Event>) {
                 match bounds.judge(&row, &mutation, &[]) {
                     Reservation::Granted(increment) => {
                         bounds.reserve(&increment).unwrap();
-                        granted.push((mutation, increment));
+                        granted.push((*mutation, increment));
                     }
                     Reservation::Doomed(error) => {
                         for row in outcomes(&row, &granted) {

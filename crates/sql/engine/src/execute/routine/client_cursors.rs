@@ -113,6 +113,10 @@ impl ClientCursors {
         self.held_uses.take();
     }
 
+    pub fn add_to_footprint(&self, footprint: &mut base::prefetch::Footprint) {
+        footprint.add_shared(&self.held_uses);
+    }
+
     /// The client has moved this one itself, and goes on from what it has seen.
     pub fn settle(&self, cursor: &dyn ClientCursor) {
         (self.held_uses.borrow_mut()).retain(|it| !std::ptr::addr_eq(it.0.as_ptr(), cursor));

@@ -40,7 +40,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
                     if self.write.overlap.is_written && self.cx.has_touched(&key) {
                         continue;
                     }
-                    mutate.add(key, &change, &mut batch);
+                    mutate.add(key, Change::clone(&change), &mut batch);
                     if self.is_enough(mutate, &batch) {
                         Box::pin(self.apply(home, mutate, &parameters, mem::take(&mut batch)))
                             .await?;
@@ -65,7 +65,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
             let located = self.write.in_partition(mutate, (&key, change));
             let (home, key, change) = located.ok_or_else(Failure::needs_snapshot)?;
             let mut batch = Batch::default();
-            mutate.add(key, &change, &mut batch);
+            mutate.add(key, Change::clone(&change), &mut batch);
             self.apply(home, mutate, parameters, batch).await?;
         }
         Ok(())
@@ -98,7 +98,11 @@ impl<S: RowSink> Writer<'_, '_, S> {
         let (mut found, mut batch) = (Stream::open(search, self.parameters), Batch::default());
         while let Some(rows) = found.next(self.cx).await? {
             for values in rows {
-                mutate.add(key::encode(self.table().id, &values), change, &mut batch);
+                mutate.add(
+                    key::encode(self.table().id, &values),
+                    change.clone(),
+                    &mut batch,
+                );
                 if self.is_enough(mutate, &batch) {
                     let home = self.write.named_home();
                     (self.apply(home, mutate, parameters, mem::take(&mut batch))).await?;

@@ -23,6 +23,7 @@ pub fn bound(text: &str) -> Result<BoundStatement, SqlError> {
 
 pub(crate) fn empty() -> Namespace {
     Namespace {
+        replication_role: catalog::ReplicationRole::Origin,
         cluster_version: base::VersionRange::THIS_BUILD.newest,
         zone: types::time::Zone::UTC,
         dates: Default::default(),

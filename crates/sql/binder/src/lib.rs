@@ -84,6 +84,8 @@ pub struct BoundStatement {
     pub slots: usize,
     /// Whether it is one of a routine's statements.
     pub is_in_routine: bool,
+    /// That of the session for which it was bound.
+    pub replication_role: catalog::ReplicationRole,
     /// In a routine, the variable that each parameter stands for.
     pub variables: Vec<parser::ast::plpgsql::Slot>,
     /// To be evaluated before it runs, for the errors of their domains.
@@ -186,6 +188,7 @@ fn bind_with(
         work,
         is_explained: false,
         is_in_routine,
+        replication_role: names.replication_role,
         variables,
         input_checks,
         nested,

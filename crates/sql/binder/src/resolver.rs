@@ -38,6 +38,10 @@ impl Resolver {
         }
     }
 
+    pub fn replication_role(&self) -> catalog::ReplicationRole {
+        self.names.replication_role
+    }
+
     /// All that it has found, with what each means.
     pub fn record(&self) -> BTreeMap<Oid, Rc<Meaning>> {
         let Namespace { catalog, path, .. } = &self.names;

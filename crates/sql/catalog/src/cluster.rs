@@ -131,6 +131,8 @@ impl Setting {
     pub const LOG_STATEMENT: &str = "log_statement";
     pub const AUDITED_KINDS: &str = "pgaudit.log";
     pub const LOG_LITERALS: &str = "ledgerline.log_literals";
+    /// A role that could change this one could get past triggers and foreign keys.
+    pub const REPLICATION_ROLE: &str = "session_replication_role";
 
     /// Whether `variable` governs the audit log. Coordinators from before cluster version 8 know none of those.
     pub fn is_for_audit(variable: &str) -> bool {
@@ -140,7 +142,9 @@ impl Setting {
 
     /// Whether only a superuser may set `variable`.
     pub fn is_reserved(variable: &str) -> bool {
-        variable.eq_ignore_ascii_case(Self::SLOW_STATEMENT) || Self::is_for_audit(variable)
+        variable.eq_ignore_ascii_case(Self::SLOW_STATEMENT)
+            || variable.eq_ignore_ascii_case(Self::REPLICATION_ROLE)
+            || Self::is_for_audit(variable)
     }
 
     /// Fails with 42501 if only a superuser may set `variable`, and the role is none.

@@ -57,10 +57,15 @@ impl Catalog {
     }
 
     /// In the order in which they fire.
-    pub fn event_triggers_on(&self, event: DdlEvent, tag: &str) -> Vec<&Rc<EventTrigger>> {
+    pub fn event_triggers_on(
+        &self,
+        event: DdlEvent,
+        tag: &str,
+        role: crate::ReplicationRole,
+    ) -> Vec<&Rc<EventTrigger>> {
         let mut fired = Vec::from_iter(self.event_triggers().filter(|it| {
             it.event == event
-                && matches!(it.firing, Firing::Origin | Firing::Always)
+                && it.firing.is_on(role)
                 && EventTrigger::can_follow(tag)
                 && (it.tags.is_empty() || it.tags.iter().any(|it| it == tag))
         }));

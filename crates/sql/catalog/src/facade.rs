@@ -47,8 +47,12 @@ impl Table {
         self.key.is_empty()
     }
 
-    pub fn has_trigger_instead_of(&self, event: TriggerEvent) -> bool {
-        self.triggers_on(event, &[])
+    pub fn has_trigger_instead_of(
+        &self,
+        event: TriggerEvent,
+        role: crate::ReplicationRole,
+    ) -> bool {
+        self.triggers_on(event, &[], role)
             .any(|it| it.timing == TriggerTiming::InsteadOf)
     }
 }

@@ -81,7 +81,7 @@ pub use routine::{
 pub use sequence::{Owner, Sequence};
 pub use table::{AdmittedRow, Gate, Persistence, Table, TableKind, Version};
 pub use temporary::{OnCommit, PG_TEMP};
-pub use trigger::{Firing, Trigger, TriggerEvent, TriggerLevel, TriggerTiming};
+pub use trigger::{Firing, ReplicationRole, Trigger, TriggerEvent, TriggerLevel, TriggerTiming};
 pub use truncation::{Emptied, Reached};
 pub use typing::{FullType, Guards};
 pub use user_type::{Domain, Form, Label, UserType};

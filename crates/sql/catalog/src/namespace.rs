@@ -10,6 +10,8 @@ pub struct Namespace {
     pub catalog: Rc<Catalog>,
     pub path: SearchPath,
     pub actor: Actor,
+    /// Decides which triggers, rules and foreign keys a write heeds.
+    pub replication_role: crate::ReplicationRole,
     /// That of a literal which names none.
     pub zone: types::time::Zone,
     pub dates: types::time::DateOrder,

@@ -35,9 +35,13 @@ impl Table {
     }
 
     /// Those that are in force for `event`.
-    pub fn rules_on(&self, event: TriggerEvent) -> impl Iterator<Item = &RewriteRule> {
+    pub fn rules_on(
+        &self,
+        event: TriggerEvent,
+        role: crate::ReplicationRole,
+    ) -> impl Iterator<Item = &RewriteRule> {
         self.rewrite_rules
             .iter()
-            .filter(move |it| it.event == event && it.firing.is_on())
+            .filter(move |it| it.event == event && it.firing.is_on(role))
     }
 }

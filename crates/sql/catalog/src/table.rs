@@ -48,6 +48,10 @@ pub struct Table {
     pub triggers: Vec<crate::Trigger>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rewrite_rules: Vec<crate::RewriteRule>,
+    /// The foreign keys, its own and those that refer to it, that `DISABLE TRIGGER ALL` has turned off
+    /// for writes to it. It is set from cluster version 8.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub disabled_foreign_keys: Vec<Oid>,
     pub persistence: Persistence,
     /// Only a temporary table has any but the default, so it is never stored.
     #[serde(skip)]
@@ -153,6 +157,7 @@ impl Table {
             constraints: Vec::new(),
             triggers: Vec::new(),
             rewrite_rules: Vec::new(),
+            disabled_foreign_keys: Vec::new(),
             persistence: Persistence::Permanent,
             on_commit: crate::OnCommit::PreserveRows,
             replica_identity: crate::ReplicaIdentity::Default,

@@ -49,7 +49,16 @@ pub enum TriggerEvent {
     Truncate,
 }
 
-/// For which `session_replication_role` a trigger fires. That is always `origin` here.
+/// A session's `session_replication_role`. A replica applies changes whose triggers and foreign keys
+/// have already had their effects elsewhere.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ReplicationRole {
+    #[default]
+    Origin,
+    Replica,
+}
+
+/// For which [`ReplicationRole`] a trigger fires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Firing {
     Origin,
@@ -59,8 +68,13 @@ pub enum Firing {
 }
 
 impl Firing {
-    pub fn is_on(self) -> bool {
-        matches!(self, Self::Origin | Self::Always)
+    pub fn is_on(self, role: ReplicationRole) -> bool {
+        match self {
+            Self::Origin => role == ReplicationRole::Origin,
+            Self::Replica => role == ReplicationRole::Replica,
+            Self::Always => true,
+            Self::Disabled => false,
+        }
     }
 
     /// As PostgreSQL's catalogs show it.
@@ -128,12 +142,13 @@ impl Table {
         &self,
         event: TriggerEvent,
         assigned: &[usize],
+        role: ReplicationRole,
     ) -> impl Iterator<Item = &Trigger> {
         let changes =
             |column: &usize| assigned.contains(column) || self.is_regenerated(*column, assigned);
         self.triggers.iter().filter(move |it| {
             let is_aimed = event == TriggerEvent::Update && !it.columns.is_empty();
-            it.firing.is_on()
+            it.firing.is_on(role)
                 && it.events.contains(&event)
                 && (!is_aimed || it.columns.iter().any(changes))
         })
@@ -151,6 +166,11 @@ impl Table {
             });
         }
         is_updated
+    }
+
+    /// Whether a write to this table sees to a foreign key of which it is the child or the parent.
+    pub fn enforces(&self, foreign_key: Oid, role: ReplicationRole) -> bool {
+        role == ReplicationRole::Origin && !self.disabled_foreign_keys.contains(&foreign_key)
     }
 
     pub fn trigger(&self, oid: Oid) -> Option<&Trigger> {

@@ -81,6 +81,7 @@ impl Request<'_> {
 
     pub(super) fn names_in(&self, catalog: Rc<Catalog>) -> Namespace {
         Namespace {
+            replication_role: catalog::ReplicationRole::Origin,
             catalog,
             path: self.path.clone(),
             zone: self.zone.clone(),

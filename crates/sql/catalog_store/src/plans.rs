@@ -21,6 +21,7 @@ pub struct Outlook {
     /// Its roles decide which schemas are searched, and whether the plan may run.
     pub actor: Actor,
     pub search_path: SearchPath,
+    pub replication_role: catalog::ReplicationRole,
     /// A literal may leave out its time zone.
     pub style: Arc<str>,
     /// Temporary objects may hide permanent ones, so a session that has any shares no plan with one that has none.

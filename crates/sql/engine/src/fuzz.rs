@@ -67,6 +67,7 @@ impl Workspace {
     fn example() -> Self {
         let mut workspace = Self {
             names: Namespace {
+                replication_role: catalog::ReplicationRole::Origin,
                 cluster_version: base::VersionRange::THIS_BUILD.newest,
                 catalog: Catalog::new(Database::LEDGERLINE).into(),
                 path: SearchPath::default(),

@@ -91,6 +91,7 @@ impl SessionState {
         Outlook {
             database: self.database_oid,
             actor: self.variables.actor(),
+            replication_role: self.variables.replication_role(),
             search_path: self.variables.search_path().into(),
             style: self.variables.style_name(),
             has_temporary: self.draft.borrow().has_temporary(),
@@ -128,6 +129,7 @@ impl SessionState {
             cluster_version: self.cluster_version(),
             catalog,
             actor: self.variables.actor(),
+            replication_role: self.variables.replication_role(),
             path: self.variables.search_path().into(),
         }
     }

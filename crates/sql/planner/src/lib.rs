@@ -126,19 +126,18 @@ fn plan_with(
     };
     let mut planner = Planner::new(catalog, slots, uses);
     (planner.facts, planner.may_spread) = (facts, may_spread);
-    planner.is_in_routine = statement.is_in_routine;
+    let role = statement.replication_role;
+    (planner.is_in_routine, planner.replication_role) = (statement.is_in_routine, role);
     planner.unsuited_indexes = statement.unsuited_indexes;
     planner.plan_context.reentry.add(reentry);
-    let foreseen = reentry.with_writes(&statement.work, &statement.nested, catalog);
+    let foreseen = reentry.with_writes(&statement.work, &statement.nested, catalog, role);
     planner.steps_common_writes = foreseen.is_between_rows;
     planner.plan_nested(statement.nested)?;
     let root = match statement.work {
         Work::Select(query) => Root::Query(planner.query(&query)?),
         Work::Declare(query, columns) => Root::Declare(planner.query(&query)?, columns),
         Work::Write(write) => Root::Write(planner.write(write, false)?),
-        Work::Load(load) => {
-            Root::Load(Load::new(load, &mut planner.plan_context.reentry, catalog).into())
-        }
+        Work::Load(load) => Root::Load(Load::new(load, &mut planner).into()),
         Work::Utility => Root::Utility,
     };
     planner.plan_context.reentry.add(foreseen);

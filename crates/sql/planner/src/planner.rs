@@ -83,6 +83,7 @@ pub struct Planner {
     pub(crate) steps_common_writes: bool,
     /// See [`binder::BoundStatement::is_in_routine`].
     pub(crate) is_in_routine: bool,
+    pub(crate) replication_role: catalog::ReplicationRole,
     /// That of every part of the statement, at the least.
     pub(crate) least_repetition: Repetition,
     /// One of the columns of each scan whose rows are locked or changed.
@@ -112,6 +113,7 @@ impl Planner {
             may_spread: false,
             steps_common_writes: false,
             is_in_routine: false,
+            replication_role: catalog::ReplicationRole::Origin,
             least_repetition: Repetition::Never,
             plan_context: PlanContext::new(catalog),
             uses,

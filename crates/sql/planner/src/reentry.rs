@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use binder::algebra::{CommonTableBody, Nested, Relation};
 use binder::{Deed, Work, WriteKind};
-use catalog::{Catalog, Oid, Source, Table, TriggerEvent, TriggerLevel, TriggerTiming};
+use catalog::{
+    Catalog, Oid, ReplicationRole, Source, Table, TriggerEvent, TriggerLevel, TriggerTiming,
+};
 use types::Expr;
 
 use crate::hidden_calls::{calls_in, may_call_volatile};
@@ -54,7 +56,13 @@ impl Reentry {
 
     /// Adds those of all of a statement's writes before any is planned, if one is in WITH. How that
     /// one is planned depends on the others.
-    pub(crate) fn with_writes(mut self, work: &Work, nested: &Nested, catalog: &Catalog) -> Self {
+    pub(crate) fn with_writes(
+        mut self,
+        work: &Work,
+        nested: &Nested,
+        catalog: &Catalog,
+        role: ReplicationRole,
+    ) -> Self {
         let mut writes =
             Vec::from_iter(nested.common_tables.iter().filter_map(|it| match &it.body {
                 CommonTableBody::Query(_) => None,
@@ -66,9 +74,10 @@ impl Reentry {
             writes.push(write);
         }
         for write in writes {
-            self.add_write(write, catalog);
+            let firings = Firings::of(write, role);
+            self.add_write(write, &firings, catalog);
             for partition in catalog.with_descendants(&write.table) {
-                self.add_rows(partition, &Firings::of(write), catalog);
+                self.add_rows(partition, &firings, catalog);
             }
         }
         self
@@ -138,8 +147,8 @@ impl Reentry {
         level: TriggerLevel,
         catalog: &Catalog,
     ) {
-        let fired =
-            (firings.events.iter()).flat_map(|it| table.triggers_on(*it, &firings.assigned));
+        let fired = (firings.events.iter())
+            .flat_map(|it| table.triggers_on(*it, &firings.assigned, firings.role));
         for it in fired.filter(|it| it.level == level) {
             self.add_routine(
                 it.function,
@@ -150,7 +159,12 @@ impl Reentry {
         }
     }
 
-    pub(crate) fn add_write(&mut self, write: &binder::Write, catalog: &Catalog) {
+    pub(crate) fn add_write(
+        &mut self,
+        write: &binder::Write,
+        firings: &Firings,
+        catalog: &Catalog,
+    ) {
         let mut exprs = Vec::from_iter(write.returning.iter().flatten());
         match &write.kind {
             WriteKind::Insert(insertion) => {
@@ -178,7 +192,7 @@ impl Reentry {
             }
         }
         self.add_calls(exprs, catalog);
-        self.add_table(&write.table, &Firings::of(write), catalog);
+        self.add_table(&write.table, firings, catalog);
     }
 }
 
@@ -189,10 +203,11 @@ pub struct Firings {
     pub events: Vec<TriggerEvent>,
     /// The columns that any part of it updates.
     pub assigned: Vec<usize>,
+    pub role: ReplicationRole,
 }
 
 impl Firings {
-    pub(crate) fn of(write: &binder::Write) -> Self {
+    pub(crate) fn of(write: &binder::Write, role: ReplicationRole) -> Self {
         let (mut inserts, mut deletes, mut assigned) = (false, false, Vec::new());
         match &write.kind {
             WriteKind::Insert(insertion) => {
@@ -228,6 +243,7 @@ impl Firings {
                 .map(|it| it.1)
                 .collect(),
             assigned,
+            role,
         }
     }
 
@@ -236,7 +252,7 @@ impl Firings {
         let mut fired = self
             .events
             .iter()
-            .flat_map(|it| table.triggers_on(*it, &self.assigned));
+            .flat_map(|it| table.triggers_on(*it, &self.assigned, self.role));
         let fires = fired.next().is_some();
         drop(fired);
         fires.then(|| self.into())

@@ -93,6 +93,7 @@ impl TemporaryObjects {
         }
         let fallen = self.fallen_in(&catalog);
         let names = Namespace {
+            replication_role: catalog::ReplicationRole::Origin,
             catalog,
             path: Default::default(),
             actor: Default::default(),

@@ -132,14 +132,11 @@ impl Editor<'_> {
         firing: Firing,
         reach: Reach,
     ) -> Bound<()> {
-        let has_foreign_keys = table.foreign_keys().next().is_some()
-            || self.catalog().referrers(table.oid).next().is_some();
+        if matches!(triggers, Triggers::All) {
+            self.set_foreign_key_firing(table, firing, reach)?;
+        }
         let places = match triggers {
             Triggers::Named(name) => place_of(table, name).map(|it| it..it + 1)?,
-            Triggers::All if has_foreign_keys => {
-                return Err(SqlError::unsupported("disabling a table's foreign keys")
-                    .with_hint("Use DISABLE TRIGGER USER, which leaves them in force."));
-            }
             Triggers::User | Triggers::All => 0..table.triggers.len(),
         };
         for place in places {
@@ -151,6 +148,36 @@ impl Editor<'_> {
                     })
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// In PostgreSQL, system triggers on the child and on the parent keep a foreign key.
+    fn set_foreign_key_firing(&mut self, table: &Table, firing: Firing, reach: Reach) -> Bound<()> {
+        let catalog = self.catalog().clone();
+        let partitions = match reach {
+            Reach::Only => Vec::new(),
+            Reach::Partitions => catalog.descendants(table.oid),
+        };
+        for table in partitions.into_iter().map(Rc::as_ref).chain([table]) {
+            let own = table.foreign_keys().map(|(constraint, _)| constraint.oid);
+            let referring = catalog
+                .referrers(table.oid)
+                .map(|(_, constraint, _)| constraint.oid);
+            let keys = own.chain(referring).filter(|_| firing == Firing::Disabled);
+            let disabled = Vec::from_iter(keys);
+            if disabled == table.disabled_foreign_keys {
+                continue;
+            }
+            if !self.rights().is_superuser() {
+                let message = format!(
+                    "permission denied: the foreign keys of \"{}\" are kept by system triggers",
+                    table.name
+                );
+                return refuse(SqlState::INSUFFICIENT_PRIVILEGE, message);
+            }
+            (self.names).require_version(ClusterVersion::V8, "disabling a table's foreign keys")?;
+            self.change_table_or_facade(table.oid, |it| it.disabled_foreign_keys = disabled);
         }
         Ok(())
     }

@@ -69,6 +69,7 @@ fn bound_again(
 /// The names of a catalog as version 7 has them, with no search path and no session's settings.
 pub(crate) fn plain_names(catalog: &Rc<Catalog>) -> Namespace {
     Namespace {
+        replication_role: catalog::ReplicationRole::Origin,
         catalog: catalog.clone(),
         path: Default::default(),
         actor: Default::default(),

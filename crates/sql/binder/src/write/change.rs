@@ -32,6 +32,7 @@ impl Scope<'_> {
             rules::obey(
                 scope.returning(subject.table, kind, &update.returning)?,
                 &update.with,
+                scope.resolver.replication_role(),
             )
         })
     }
@@ -47,6 +48,7 @@ impl Scope<'_> {
             rules::obey(
                 scope.returning(subject.table, kind, &delete.returning)?,
                 &delete.with,
+                scope.resolver.replication_role(),
             )
         })
     }

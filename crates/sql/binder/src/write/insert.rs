@@ -83,6 +83,7 @@ impl Scope<'_> {
             rules::obey(
                 scope.returning(table, kind, &insert.returning)?,
                 &insert.with,
+                scope.resolver.replication_role(),
             )
         })
     }

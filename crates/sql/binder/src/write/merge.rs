@@ -64,6 +64,7 @@ impl Scope<'_> {
             super::rules::obey(
                 scope.returning(subject.table, WriteKind::Merge(rows, merging), &[])?,
                 &merge.with,
+                scope.resolver.replication_role(),
             )
         })
     }

@@ -12,9 +12,13 @@ use crate::algebra::Relation;
 use crate::query::replace;
 
 /// Narrows a write to the rows that no rule of its table turns away. `with` is that of its statement.
-pub fn obey((mut write, columns): Described, with: &With) -> Bound<Described> {
+pub fn obey(
+    (mut write, columns): Described,
+    with: &With,
+    role: catalog::ReplicationRole,
+) -> Bound<Described> {
     if !write.table.rewrite_rules.is_empty() {
-        narrow(&mut write, with)?;
+        narrow(&mut write, with, role)?;
     }
     Ok((write, columns))
 }
@@ -26,11 +30,12 @@ fn narrow(
         returning,
     }: &mut Write,
     with: &With,
+    role: catalog::ReplicationRole,
 ) -> Bound<()> {
     let refuse = |message| Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
     let (name, bars_upserts) = (
         table.name.clone(),
-        table.rules_on(TriggerEvent::Update).next().is_some(),
+        table.rules_on(TriggerEvent::Update, role).next().is_some(),
     );
     let event = match kind {
         WriteKind::Insert(it) if it.on_conflict.is_some() && bars_upserts => {
@@ -48,7 +53,7 @@ fn narrow(
         WriteKind::Delete(_) => TriggerEvent::Delete,
     };
     let conditions = table
-        .rules_on(event)
+        .rules_on(event, role)
         .map(|it| it.condition.as_ref().map(is_not_true));
     match conditions.collect::<Option<Vec<_>>>() {
         Some(all) => Expr::all(all)

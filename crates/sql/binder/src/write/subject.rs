@@ -51,7 +51,7 @@ impl Verb {
     }
 
     /// That of `view`, if a trigger or a rule of its own stands in for this.
-    fn facade(self, view: &View) -> Option<&Rc<Table>> {
+    fn facade(self, view: &View, role: catalog::ReplicationRole) -> Option<&Rc<Table>> {
         let event = match self {
             Self::Insert | Self::Copy => TriggerEvent::Insert,
             Self::Update => TriggerEvent::Update,
@@ -59,8 +59,8 @@ impl Verb {
             Self::Merge => return None,
         };
         view.facade.as_ref().filter(|it| {
-            it.has_trigger_instead_of(event)
-                || self != Self::Copy && it.rules_on(event).next().is_some()
+            it.has_trigger_instead_of(event, role)
+                || self != Self::Copy && it.rules_on(event, role).next().is_some()
         })
     }
 }
@@ -84,7 +84,9 @@ impl Scope<'_> {
                 table.name
             )),
             Named::Table(table) => Ok(self.directly(table, None)),
-            Named::View(ref view) if let Some(facade) = verb.facade(view) => {
+            Named::View(ref view)
+                if let Some(facade) = verb.facade(view, self.resolver.replication_role()) =>
+            {
                 let rows = matches!(verb, Verb::Update | Verb::Delete)
                     .then(|| self.expand_view(view, &view.name))
                     .transpose()?;
@@ -146,7 +148,7 @@ impl Scope<'_> {
 
     fn through(&mut self, view: &Rc<View>, verb: Verb) -> Bound<Subject> {
         if std::iter::successors(Some(view), |it| self.resolver.view(it.base?))
-            .any(|it| verb.facade(it).is_some())
+            .any(|it| verb.facade(it, self.resolver.replication_role()).is_some())
         {
             return Err(SqlError::unsupported(
                 "writing through one view to another that has an INSTEAD OF trigger or a rule",

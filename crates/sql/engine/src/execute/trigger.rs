@@ -120,7 +120,11 @@ impl Context<'_> {
     ) -> Result<Vec<Firing>, Failure> {
         let mut firings = Vec::new();
         for it in table
-            .triggers_on(event, assigned)
+            .triggers_on(
+                event,
+                assigned,
+                self.session_state.variables.replication_role(),
+            )
             .filter(|it| (it.level, it.timing) == (TriggerLevel::Statement, timing))
         {
             if let Some(condition) = &it.condition
@@ -271,7 +275,11 @@ impl Executor {
         let names = self.names(session_state, txn).await?;
         let emptied = emptied_by(truncate, &names);
         let mut tables = Vec::from_iter(emptied.iter().map(|it| it.table));
-        tables.retain(|it| it.triggers_on(TriggerEvent::Truncate, &[]).next().is_some());
+        tables.retain(|it| {
+            it.triggers_on(TriggerEvent::Truncate, &[], names.replication_role)
+                .next()
+                .is_some()
+        });
         let run = Run::for_upkeep(PlanContext::new(&names.catalog), txn);
         if !tables.is_empty() {
             let cx = Context::new(self, session_state, &run, txn);
@@ -290,7 +298,7 @@ impl Executor {
         let fired = |table: &Table| {
             Vec::from_iter(
                 table
-                    .triggers_on(TriggerEvent::Truncate, &[])
+                    .triggers_on(TriggerEvent::Truncate, &[], names.replication_role)
                     .map(|it| it.oid),
             )
         };

@@ -13,6 +13,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use catalog::ReplicationRole;
 use parser::ast::{Access, IsolationLevel, SetScope};
 use pg_catalog::Setting;
 use types::time::{DateOrder, IntervalStyle, Style};
@@ -80,6 +81,7 @@ struct Values {
     encoding: Encoding,
     timeouts: Timeouts,
     vintage: Vintage,
+    replication_role: ReplicationRole,
     /// Those with which a block begins. `None` until any variable is set.
     modes: Option<(Access, IsolationLevel)>,
     /// Whether the level among them was asked for.
@@ -174,6 +176,12 @@ impl Values {
                 .flatten();
             self.search_path = pg_catalog::path_for_user(names, user);
             self.path_hash = xxhash_rust::xxh3::xxh3_64(self.search_path.join(",").as_bytes());
+        }
+        if name == table::REPLICATION_ROLE.name {
+            self.replication_role = match text {
+                "replica" => ReplicationRole::Replica,
+                _ => ReplicationRole::Origin,
+            };
         }
         if name == table::ENCODING.name {
             self.encoding = Encoding::named(text).unwrap_or_default();
@@ -403,6 +411,10 @@ impl Variables {
     /// How long a change feed's consumer may stay silent. `None` for no limit.
     pub fn wal_sender_timeout(&self) -> Option<Duration> {
         self.current.borrow().timeout(&table::WAL_SENDER_TIMEOUT)
+    }
+
+    pub fn replication_role(&self) -> ReplicationRole {
+        self.current.borrow().replication_role
     }
 
     /// That of what the session stores.

@@ -38,6 +38,8 @@ pub enum Rule {
     Span,
     /// Or -1.
     SpanOrNever,
+    /// A span of whole seconds.
+    Seconds,
     /// An amount of memory.
     Size,
     Count,
@@ -53,7 +55,7 @@ impl Rule {
         match self {
             Self::Boolean | Self::Fixed => "bool",
             Self::OneOf(_) | Self::Isolation | Self::Durability => "enum",
-            Self::Span | Self::SpanOrNever | Self::Size | Self::Count => "integer",
+            Self::Span | Self::SpanOrNever | Self::Seconds | Self::Size | Self::Count => "integer",
             Self::Weight => "real",
             _ => "string",
         }
@@ -63,6 +65,7 @@ impl Rule {
     fn units(self) -> Units {
         match self {
             Self::Span | Self::SpanOrNever => MILLISECONDS_IN,
+            Self::Seconds => SECONDS_IN,
             Self::Size => KILOBYTES_IN,
             _ => &[],
         }
@@ -125,7 +128,7 @@ impl Variable {
             Rule::DateStyle => date_style(&lower).ok_or_else(unsupported)?,
             Rule::Zone => &Zone::canonical_name(text).ok_or_else(invalid)?,
             Rule::SpanOrNever if text.trim() == "-1" => "-1",
-            Rule::Span | Rule::SpanOrNever | Rule::Size | Rule::Count => {
+            Rule::Span | Rule::SpanOrNever | Rule::Seconds | Rule::Size | Rule::Count => {
                 let units = self.rule.units();
                 &amount_text(amount(text, units).ok_or_else(invalid)?, units)
             }
@@ -201,6 +204,7 @@ const MILLISECONDS_IN: Units = &[
     ("s", 1_000),
     ("ms", 1),
 ];
+const SECONDS_IN: Units = &[("d", 86_400), ("h", 3_600), ("min", 60), ("s", 1)];
 const KILOBYTES_IN: Units = &[("TB", 1 << 30), ("GB", 1 << 20), ("MB", 1 << 10), ("kB", 1)];
 
 /// The meaning of an accepted value of a variable that is a span of time.
@@ -235,7 +239,7 @@ fn amount(text: &str, units: Units) -> Option<u32> {
     let (number, unit) = leading_number(text.trim_ascii())?;
     let amount = match (unit.trim_ascii(), units.last()) {
         ("", _) => number,
-        ("us", Some(("ms", _))) => number / 1000.0,
+        ("us", Some(("ms", _))) | ("ms", Some(("s", _))) => number / 1000.0,
         ("B", Some(("kB", _))) => number / 1024.0,
         (unit, _) => {
             let place = (units.iter()).position(|(name, _)| name.eq_ignore_ascii_case(unit))?;

@@ -69,6 +69,11 @@ pub const DEFAULT_ISOLATION: Variable = variable(
     "repeatable read",
     Rule::Isolation,
 );
+pub const REPLICATION_ROLE: Variable = variable(
+    catalog::Setting::REPLICATION_ROLE,
+    "origin",
+    Rule::OneOf(&["origin", "replica", "local"]),
+);
 pub const ENCODING: Variable = variable("client_encoding", "UTF8", Rule::Encoding);
 pub const DATE_STYLE: Variable = variable("DateStyle", "ISO, MDY", Rule::DateStyle);
 pub const TIME_ZONE: Variable = variable("TimeZone", "UTC", Rule::Zone);
@@ -142,11 +147,7 @@ static UNREPORTED: &[Variable] = &[
     ROLE,
     SEARCH_PATH,
     variable("server_version_num", "150000", Rule::Fact),
-    variable(
-        "session_replication_role",
-        "origin",
-        Rule::Only(&["origin", "local"]),
-    ),
+    REPLICATION_ROLE,
     variable("ssl", "off", Rule::Fact),
     STATEMENT_TIMEOUT,
     variable("synchronous_commit", "on", Rule::Durability),
@@ -221,6 +222,15 @@ static ADVICE: &[Variable] = &[
     variable("work_mem", "4MB", Rule::Size),
 ];
 
+/// Tools set these so that an idle connection is not dropped. Every connection is probed anyway, by
+/// `host::liveness`, so they are kept and not used.
+static KEEPALIVES: &[Variable] = &[
+    variable("tcp_keepalives_count", "0", Rule::Count),
+    variable("tcp_keepalives_idle", "0", Rule::Seconds),
+    variable("tcp_keepalives_interval", "0", Rule::Seconds),
+    variable("tcp_user_timeout", "0", Rule::Span),
+];
+
 /// Parts of the names of PostgreSQL's other settings, which are missing and not misspelled.
 const TUNING: &[&str] = &[
     "_timeout",
@@ -238,7 +248,6 @@ const TUNING: &[&str] = &[
     "max_",
     "_size",
     "wal_",
-    "tcp_",
     "_cost",
     "_mem",
     "_buffers",
@@ -266,7 +275,9 @@ const OTHERS: &str = "
     recursive_worktable_factor seed stats_fetch_consistency superuser_reserved_connections";
 
 pub fn all() -> impl Iterator<Item = &'static Variable> {
-    REPORTED.iter().chain(UNREPORTED).chain(MOOT).chain(ADVICE)
+    [REPORTED, UNREPORTED, MOOT, ADVICE, KEEPALIVES]
+        .into_iter()
+        .flatten()
 }
 
 pub fn find(name: &str) -> Option<&'static Variable> {

@@ -13,6 +13,7 @@ use crate::Mirror;
 /// `(region, lower(name))=(north, ann)`, for a key in one of a table's indexes.
 pub fn show_key(catalog: &Rc<Catalog>, table: &Table, index: &Index, key: &Key) -> String {
     let names = Namespace {
+        replication_role: catalog::ReplicationRole::Origin,
         cluster_version: base::VersionRange::THIS_BUILD.newest,
         actor: catalog::Actor::default(),
         catalog: catalog.clone(),

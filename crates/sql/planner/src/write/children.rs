@@ -46,8 +46,10 @@ pub fn action(departures: &[Departure]) -> crate::Planned<binder::Write> {
         kind,
         returning: None,
     };
-    let event = crate::Firings::of(&write).events[0];
-    if let Some(rule) = write.table.rules_on(event).next() {
+    // No foreign key acts in any other role.
+    let role = catalog::ReplicationRole::Origin;
+    let event = crate::Firings::of(&write, role).events[0];
+    if let Some(rule) = write.table.rules_on(event, role).next() {
         let feature = format!(
             "a foreign key's action on table \"{}\", against its rule \"{}\",",
             write.table.name, rule.name

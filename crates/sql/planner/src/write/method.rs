@@ -29,8 +29,8 @@ enum Rewriting {
 impl Planner {
     pub(crate) fn write(&mut self, write: binder::Write, should_step: bool) -> Planned<Write> {
         let catalog = self.catalog().clone();
-        self.plan_context.reentry.add_write(&write, &catalog);
-        let events = crate::Firings::of(&write);
+        let events = crate::Firings::of(&write, self.replication_role);
+        (self.plan_context.reentry).add_write(&write, &events, &catalog);
         let firings = events.clone().on(&write.table);
         let binder::Write {
             table,
@@ -42,7 +42,7 @@ impl Planner {
         self.plan_context.targets.push(table.id);
         (self.plan_context.targets).extend(catalog.descendants(table.oid).iter().map(|it| it.id));
         let draws_keys = matches!(&kind, WriteKind::Insert(it) if it.draws_keys);
-        let target = Target::new(&table, self.catalog(), draws_keys);
+        let target = Target::new(&table, self.catalog(), draws_keys, events.role);
         let overlap = self.uses.overlap(table.root());
         self.plan_context.goes_row_by_row |=
             self.locks_between_changes(&kind, returning.as_deref(), overlap);

@@ -34,8 +34,8 @@ pub use routing::{Home, Routing};
 pub use target::{Effects, NewRow, Target};
 pub use upsert::{Claim, Upsert};
 
+use crate::Firings;
 use crate::{Access, Binding, CommandTag, Node};
-use crate::{Firings, Reentry};
 
 pub struct Write {
     pub target: Target,
@@ -123,8 +123,11 @@ pub struct Load {
 }
 
 impl Load {
-    pub(crate) fn new(load: binder::Load, reentry: &mut Reentry, catalog: &Rc<Catalog>) -> Self {
+    pub(crate) fn new(load: binder::Load, planner: &mut crate::planner::Planner) -> Self {
+        let (catalog, role) = (&planner.catalog().clone(), planner.replication_role);
+        let reentry = &mut planner.plan_context.reentry;
         let firings = Firings {
+            role,
             events: vec![catalog::TriggerEvent::Insert],
             assigned: Vec::new(),
         };
@@ -133,7 +136,7 @@ impl Load {
         let mut write = Write {
             routing: None,
             assigned: Vec::new(),
-            target: Target::new(&load.table, catalog, load.draws_keys),
+            target: Target::new(&load.table, catalog, load.draws_keys, role),
             method: Method::Insert(Insert {
                 given: Given::Listed(Vec::new()),
                 completion: None,

@@ -203,7 +203,7 @@ impl Write {
             let arbiters =
                 (self.upsert()).map(|it| it.arbiters_in(leaf, &self.target.table, catalog));
             (
-                Target::new(&leaf.table, catalog, false),
+                Target::new(&leaf.table, catalog, false, events.role),
                 arbiters.unwrap_or_default(),
             )
         };

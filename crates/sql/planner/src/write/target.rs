@@ -7,7 +7,10 @@ use std::sync::Arc;
 
 use base::Key;
 use bytes::Bytes;
-use catalog::{Catalog, Entry, Index, IndexState, ReferentialAction, Source, Table};
+use catalog::{
+    Catalog, Entry, Index, IndexState, ReferentialAction, ReplicationRole, Source, Table, Trigger,
+    TriggerEvent,
+};
 use protocol::Change;
 use types::{Expr, Field, Record, SqlError, Value, Vintage};
 
@@ -21,6 +24,7 @@ pub struct Target {
     children: Vec<Rc<Reference>>,
     /// Whether each new row's key is drawn by a default, so that no rival wants it too.
     draws_keys: bool,
+    role: ReplicationRole,
     /// Whether a feed may give its changes.
     pub is_logged: bool,
     /// The fields of its rows as records, once a trigger has needed one.
@@ -58,12 +62,19 @@ pub struct Effects {
 }
 
 impl Target {
-    pub(super) fn new(table: &Rc<Table>, catalog: &Rc<Catalog>, draws_keys: bool) -> Self {
+    pub(super) fn new(
+        table: &Rc<Table>,
+        catalog: &Rc<Catalog>,
+        draws_keys: bool,
+        role: ReplicationRole,
+    ) -> Self {
         let parents = (table.foreign_keys())
+            .filter(|(constraint, _)| table.enforces(constraint.oid, role))
             .filter_map(|(constraint, _)| Reference::new(table, constraint, catalog));
         let children = (catalog.referrers(table.oid))
             // A partition's rows are seen to by way of the table on which the key was declared.
             .filter(|(child, constraint, _)| !child.inherits(constraint.oid))
+            .filter(|(_, constraint, _)| table.enforces(constraint.oid, role))
             .filter_map(|(child, constraint, _)| Reference::new(child, constraint, catalog));
         let mut children = Vec::from_iter(children.map(Rc::new));
         children.sort_by_key(|it| it.oid);
@@ -73,6 +84,7 @@ impl Target {
             parents: parents.map(Rc::new).collect(),
             children,
             draws_keys,
+            role,
             is_logged: catalog.logs_changes_to(table),
             fields: OnceCell::new(),
             open_catalog: OnceCell::new(),
@@ -88,11 +100,21 @@ impl Target {
             parents: Vec::new(),
             children: Vec::new(),
             draws_keys: true,
+            role: ReplicationRole::Origin,
             is_logged: false,
             fields: OnceCell::new(),
             open_catalog: OnceCell::new(),
             generated: OnceCell::new(),
         }
+    }
+
+    /// Those of its table that fire, in the role for which it was planned.
+    pub fn triggers_on(
+        &self,
+        event: TriggerEvent,
+        assigned: &[usize],
+    ) -> impl Iterator<Item = &Trigger> {
+        self.table.triggers_on(event, assigned, self.role)
     }
 
     /// Its table, and those in which a new row may lock a parent.

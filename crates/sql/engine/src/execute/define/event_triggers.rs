@@ -91,7 +91,10 @@ impl Executor {
             })
         };
         for event in [DdlEvent::Drop, DdlEvent::End] {
-            if after.event_triggers_on(event, tag).is_empty() {
+            if after
+                .event_triggers_on(event, tag, session_state.variables.replication_role())
+                .is_empty()
+            {
                 continue;
             }
             let change = Change {
@@ -120,7 +123,11 @@ impl Executor {
         session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<bool, Failure> {
-        let triggers = catalog.event_triggers_on(occasion.event, occasion.tag);
+        let triggers = catalog.event_triggers_on(
+            occasion.event,
+            occasion.tag,
+            session_state.variables.replication_role(),
+        );
         let occasions = &session_state.calls.occasions;
         occasions.0.borrow_mut().push(occasion.into());
         let _ending = Ending(occasions);

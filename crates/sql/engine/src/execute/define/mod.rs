@@ -166,7 +166,11 @@ impl Executor {
         let (latest, _) = self.catalogs.latest(session_state.database_oid).await?;
         let names = session_state.names_in(session_state.draft.borrow().over(&latest));
         let found = names.relation(create.table.schema.as_deref(), &create.table.name);
-        let fires = |event| !latest.event_triggers_on(event, definition.tag).is_empty();
+        let fires = |event| {
+            !latest
+                .event_triggers_on(event, definition.tag, names.replication_role)
+                .is_empty()
+        };
         if found.is_some_and(|it| it.schema().is_temporary())
             || fires(catalog::DdlEvent::Start)
             || fires(catalog::DdlEvent::End)

@@ -1,7 +1,7 @@
 //! The triggers of one row: those that fire BEFORE its change, and those that are queued after it.
 
 use catalog::{Column, Source, Table, Trigger, TriggerEvent, TriggerLevel, TriggerTiming};
-use planner::Home;
+use planner::{Home, Target};
 use types::{Expr, Record, SqlError, SqlState, Value};
 
 use super::Writer;
@@ -28,8 +28,8 @@ impl RowChange<'_> {
         }
     }
 
-    fn triggers<'t>(&self, table: &'t Table, timing: TriggerTiming) -> Vec<&'t Trigger> {
-        (table.triggers_on(self.event(), self.assigned))
+    fn triggers<'t>(&self, target: &'t Target, timing: TriggerTiming) -> Vec<&'t Trigger> {
+        (target.triggers_on(self.event(), self.assigned))
             .filter(|it| (it.level, it.timing) == (TriggerLevel::Row, timing))
             .collect()
     }
@@ -59,7 +59,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
             true => TriggerTiming::InsteadOf,
             false => TriggerTiming::Before,
         };
-        let triggers = change.triggers(table, timing);
+        let triggers = change.triggers(home.target, timing);
         if let Some(new) = new.as_mut().filter(|_| !triggers.is_empty()) {
             let values = new.iter_mut().zip(&table.columns);
             (values.filter(|it| is_generated(it.1))).for_each(|it| *it.0 = Value::Null);
@@ -155,8 +155,8 @@ impl<S: RowSink> Writer<'_, '_, S> {
         change: RowChange<'_>,
     ) -> Result<(), Failure> {
         let (cx, table, event) = (self.cx, home.table(), change.event());
-        let triggers = change.triggers(table, TriggerTiming::After);
-        let has_transition = (table.triggers_on(event, change.assigned))
+        let triggers = change.triggers(home.target, TriggerTiming::After);
+        let has_transition = (home.target.triggers_on(event, change.assigned))
             .any(|it| it.transition_tables != [None, None]);
         let rows = match has_transition || !triggers.is_empty() {
             true => change.records(home)?,

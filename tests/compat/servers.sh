@@ -1,6 +1,6 @@
 # Starts a PostgreSQL 15 and a cluster with two coordinators, which last as long as the calling shell.
 # Both speak TLS, with one certificate, and the environment has clients verify it.
-# PROGRAMS names the folder with our binaries.
+# PROGRAMS names the folder with our binaries. CLUSTER_PORT and POSTGRES_PORT may choose their ports.
 
 # PostgreSQL refuses to run as root.
 as_owner() {
@@ -18,7 +18,7 @@ start_servers() {
 
   # It reserves its ports for as long as it runs, so nobody takes those of a node that a check has crashed.
   local said part
-  exec {said}< <(exec ledgerline local run --dir "$CLUSTER" --coordinators 2 --port 0)
+  exec {said}< <(exec ledgerline local run --dir "$CLUSTER" --coordinators 2 --port "${CLUSTER_PORT:-0}")
   cluster_pid=$!
   grep --quiet '^serving SQL' <&"$said"
   eval "$(ledgerline local env --dir "$CLUSTER" | grep '^export PG')"
@@ -33,7 +33,7 @@ start_servers() {
   # As a subscriber it is a client too, which may read only its own folder.
   as_owner tee "$postgres/root.crt" <"${PGSSLROOTCERT:?}" >/dev/null
   # Binding a port is the only test of it that nobody can overtake. These are below the ephemeral range.
-  for POSTGRES_PORT in $(shuf -i 20000-29999 -n 10); do
+  for POSTGRES_PORT in ${POSTGRES_PORT:-$(shuf -i 20000-29999 -n 10)}; do
     PGSSLROOTCERT=$postgres/root.crt as_owner pg_ctl start -s -w -D "$postgres" -l "$postgres/log" \
       -o "-h $PGHOST -p $POSTGRES_PORT -k '' -c timezone=UTC -c jit=off -c fsync=off -c ssl=on -c wal_level=logical" && return
   done

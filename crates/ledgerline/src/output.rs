@@ -1,7 +1,7 @@
 //! Printing for people and for pipes.
 
 use std::fmt::Display;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, BufRead, ErrorKind, IsTerminal, Write};
 
 /// Prints a line. A reader that has seen enough, as `head` does, is not an error.
 pub fn say(text: impl Display) -> anyhow::Result<()> {
@@ -9,6 +9,18 @@ pub fn say(text: impl Display) -> anyhow::Result<()> {
         Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
         _ => Ok(()),
     }
+}
+
+/// Asks the operator to type `word`, and returns whether that was the answer.
+pub fn confirms(word: &str) -> bool {
+    let (input, mut answer) = (io::stdin(), String::new());
+    let prompt = match input.is_terminal() {
+        true => format!("Type `{word}` to go on:"),
+        false => format!(
+            "Waiting for the word `{word}` on the standard input, since --yes was not given."
+        ),
+    };
+    say(prompt).is_ok() && input.lock().read_line(&mut answer).is_ok() && answer.trim() == word
 }
 
 /// Lays out `rows` in columns under `header`.

@@ -1,6 +1,5 @@
 //! `ledgerline recover`: says what going on from a last copy may lose, asks, and then does it.
 
-use std::io::{self, BufRead, IsTerminal};
 use std::path::{Path, PathBuf};
 
 use base::{GroupId, Timestamp};
@@ -8,7 +7,7 @@ use node::{LastCopy, Later, Loss, RecoverError, RecoveryPlan};
 
 use crate::admin::Target;
 use crate::discards::{self, DiscardFile, time};
-use crate::output::{counted, say};
+use crate::output::{confirms, counted, say};
 
 const STOPS: &str = "\
 The cluster will serve nobody until this has finished, and its oracles and data nodes will restart.
@@ -68,8 +67,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let default = || (args.target.dir.clone().unwrap_or_default()).join(name.to_string());
     let path = args.discarded.clone().unwrap_or_else(default);
     let (mut file, shown) = (DiscardFile::at(path.clone()), path.clone());
-    let confirm =
-        move |plan: &RecoveryPlan| say(describe(plan, &shown)).is_ok() && (args.yes || ask());
+    let confirm = move |plan: &RecoveryPlan| {
+        say(describe(plan, &shown)).is_ok() && (args.yes || confirms("recover"))
+    };
     let looked_for = path.clone();
     let done = args.target.ask(async move |admin| {
         let later = match args.keep_later {
@@ -228,13 +228,4 @@ fn describe_copy(copy: &LastCopy) -> String {
         "{group} will go on from its copy on {}{time}{warning}",
         copy.survivor
     )
-}
-
-fn ask() -> bool {
-    let (input, mut answer) = (io::stdin(), String::new());
-    let prompt = match input.is_terminal() {
-        true => "Type `recover` to go on:",
-        false => "Waiting for the word `recover` on the standard input, since --yes was not given.",
-    };
-    say(prompt).is_ok() && input.lock().read_line(&mut answer).is_ok() && answer.trim() == "recover"
 }

@@ -68,7 +68,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let (high, low) = (from >> 32, from as u32);
         let options = format!("proto_version '1', publication_names '{publication}'");
         let command = format!("START_REPLICATION SLOT {slot} LOGICAL {high:X}/{low:X} ({options})");
-        frontend::query(&command, &mut self.outgoing)?;
+        self.start_streaming(&command).await?;
+        let (connection, tables) = (self, BTreeMap::new());
+        Ok(Feed { connection, tables })
+    }
+
+    /// Runs a `START_REPLICATION`, after which both sides send only CopyData.
+    pub async fn start_streaming(&mut self, command: &str) -> Result<(), Error> {
+        frontend::query(command, &mut self.outgoing)?;
         self.await_bytes(1).await?;
         if self.incoming[0] != b'W' {
             return Err(Error::Unexpected(format!(
@@ -77,8 +84,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             )));
         }
         self.next_frame().await?;
-        let (connection, tables) = (self, BTreeMap::new());
-        Ok(Feed { connection, tables })
+        Ok(())
     }
 }
 

@@ -1,5 +1,5 @@
 //! A lean PostgreSQL connection, over any byte stream: the one client of the workloads, the simulator
-//! and the tests of the protocol. It shares no code with the server.
+//! and the tests of the protocol, and the importer's replication connection. It shares no code with the server.
 //!
 //! It exists because the usual drivers follow each statement with a Sync, and a true pipeline has
 //! one Sync for the whole transaction. It has no clock and spawns nothing. Dropping one of its

@@ -10,7 +10,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::{Connection, STATUS_IDLE};
 
-const MAX_MESSAGE_BYTES: i32 = 64 << 20;
+/// A change in a feed may hold the old and the new version of the widest row.
+const MAX_MESSAGE_BYTES: i32 = 160 << 20;
 const READ_BYTES: usize = 16 << 10;
 /// A tag and a length.
 const HEADER_BYTES: usize = 5;
@@ -73,6 +74,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     }
 
     /// Flushes, and returns the server's next message. One that is malformed gives `InvalidData`.
+    /// Unlike the connection's other futures, this one may be dropped.
     pub async fn next_message(&mut self) -> io::Result<Message> {
         self.await_message().await?;
         let message = Message::parse(&mut self.incoming).map_err(malformed)?;

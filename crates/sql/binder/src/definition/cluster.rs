@@ -61,7 +61,10 @@ impl Editor<'_> {
 
     /// An older coordinator would refuse to log in a role that had such a setting, or would not audit it.
     pub(super) fn check_setting_can_be_stored(&self, name: &str) -> Bound<()> {
-        match Setting::is_for_audit(name) {
+        let lower = name.to_ascii_lowercase();
+        let is_new =
+            lower == Setting::REPLICATION_ROLE || lower.starts_with("tcp_") && !lower.contains('.');
+        match is_new || Setting::is_for_audit(name) {
             true => (self.names)
                 .require_version(base::ClusterVersion::V8, format_args!("storing \"{name}\"")),
             false => Ok(()),

@@ -22,6 +22,19 @@ pub(super) fn refusal() -> SqlError {
         .with_hint("It may be the session's own database, except in the quoted body of a routine.")
 }
 
+/// Gives back `text`, which a statement keeps to be parsed later by `read`, unless that would refuse a name in it
+/// for its database. Only the statement as a whole is given to [`without_database`].
+pub(super) fn check_kept<T>(text: String, read: fn(&str) -> Parsed<T>) -> Parsed<String> {
+    let is_dot = |token: &ScanToken| token.token() == Token::Ascii46;
+    let has_long_name = tokens(&text)?
+        .windows(3)
+        .any(|it| is_dot(&it[0]) && is_dot(&it[2]));
+    match has_long_name.then(|| read(&text)) {
+        Some(Err(error)) if error.message == refusal().message => Err(refusal()),
+        _ => Ok(text),
+    }
+}
+
 /// Whether `text`, for which the parser gave `error`, is worth giving to [`without_database`].
 pub fn may_name_its_database(text: &str, error: &SqlError) -> bool {
     text.len() <= MAX_BYTES && error.message == refusal().message

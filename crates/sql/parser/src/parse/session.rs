@@ -10,6 +10,8 @@ use crate::ast::{
     Access, Discard, Execute, IsolationLevel, Prepare, Sequel, SessionStatement, SetScope,
     Statement, TransactionMode,
 };
+use crate::parse::database_names::check_kept;
+use crate::parse_stored;
 
 pub fn transaction(statement: pg::TransactionStmt) -> Parsed<SessionStatement> {
     use pg::TransactionStmtKind as Kind;
@@ -142,7 +144,7 @@ pub fn prepare(statement: pg::PrepareStmt, text: &str) -> Parsed<Prepare> {
         NodeEnum::TypeName(name) => expression::type_name(Some(name)),
         other => Err(node::unsupported(&other)),
     })?;
-    let text = spelling::after_as(text)?.to_owned();
+    let text = check_kept(spelling::after_as(text)?.to_owned(), parse_stored)?;
     Ok(Prepare { name, types, text })
 }
 

@@ -6,7 +6,9 @@ use pg_query::protobuf as pg;
 use super::table::check_storage;
 use super::{new_relation, relation, storage_options};
 use crate::ast::definition::{Command, CreateMaterializedView, CreateView, Refresh};
+use crate::parse::database_names::check_kept;
 use crate::parse::{Parsed, node, refuse, spelling, syntax_error};
+use crate::parse_stored;
 
 pub fn create(statement: pg::CreateTableAsStmt, text: &str) -> Parsed<Command> {
     let pg::CreateTableAsStmt {
@@ -37,7 +39,10 @@ pub fn create(statement: pg::CreateTableAsStmt, text: &str) -> Parsed<Command> {
         view: CreateView {
             name,
             columns: node::each(col_names, node::word)?,
-            query: spelling::before_with_data(spelling::after_as(text)?)?.to_owned(),
+            query: check_kept(
+                spelling::before_with_data(spelling::after_as(text)?)?.to_owned(),
+                parse_stored,
+            )?,
             or_replace: false,
         },
         options: storage_options(options)?,

@@ -7,7 +7,9 @@ use super::{behavior, kind, name, role, words};
 use crate::ast::definition::{
     Alter, Command, Comment, CreateExtension, CreateSchema, CreateView, Drop, Kind, Role, Subject,
 };
+use crate::parse::database_names::check_kept;
 use crate::parse::{Parsed, grammar_error, node, refuse, spelling, syntax_error};
+use crate::parse_stored;
 
 pub fn create_schema(statement: pg::CreateSchemaStmt) -> Parsed<Command> {
     let pg::CreateSchemaStmt {
@@ -86,7 +88,7 @@ pub fn create_view(statement: pg::ViewStmt, text: &str) -> Parsed<Command> {
     Ok(Command::CreateView(CreateView {
         name,
         columns: node::each(aliases, node::word)?,
-        query: view_text(node::required(query)?, text)?,
+        query: check_kept(view_text(node::required(query)?, text)?, parse_stored)?,
         or_replace: replace,
     }))
 }

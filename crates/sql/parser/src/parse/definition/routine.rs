@@ -11,6 +11,7 @@ use crate::ast::definition::{
     RoutineCommand, RoutineName, RoutineOption, TypeReference,
 };
 use crate::ast::{Expression, QualifiedName, SessionStatement, Statement};
+use crate::parse::database_names::check_kept;
 use crate::parse::expression::{expression, type_name};
 use crate::parse::{Parsed, call, node, parse_stored, refuse, session, spelling, syntax_error};
 
@@ -60,7 +61,9 @@ pub fn create(statement: pg::CreateFunctionStmt, text: &str) -> Parsed<Command> 
     let source = take("as").map(super::words).transpose()?;
     let body = match (language.as_deref(), source.as_deref(), sql_body) {
         (_, Some(_), Some(_)) => return Err(invalid("duplicate function body specified")),
-        (None | Some("sql"), None, Some(_)) => RoutineBody::Standard(standard_body(text)?),
+        (None | Some("sql"), None, Some(_)) => {
+            RoutineBody::Standard(check_kept(standard_body(text)?, parse_standard_body)?)
+        }
         (None, ..) => return Err(invalid("no language specified")),
         (Some("sql"), Some([source]), None) => RoutineBody::Sql(source.clone()),
         (Some("plpgsql"), Some([source]), None) => RoutineBody::PlPgSql(source.clone()),

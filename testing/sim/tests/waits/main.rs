@@ -23,6 +23,7 @@ mod progress;
 mod queues;
 mod range_locks;
 mod rechecks;
+mod reindexing;
 mod retried_cursors;
 mod retries;
 mod rival_definitions;

@@ -48,6 +48,8 @@ pub struct Alteration {
     pub discarded: Vec<TableId>,
     /// The index that IF NOT EXISTS has found, if that is still being built and so may never exist.
     pub awaited_index: Option<Oid>,
+    /// Those that a REINDEX CONCURRENTLY is to rebuild, in later steps.
+    pub indexes_to_twin: Vec<Oid>,
     /// The first that it has not used.
     pub next_free: Oid,
     /// The first temporary storage that it has not used.
@@ -169,6 +171,7 @@ impl Editor<'_> {
             claims,
             work,
             awaited_index: self.awaited_index,
+            indexes_to_twin: self.indexes_to_twin,
             next_free: self.next_free,
             next_temporary_storage: self.next_temporary_storage,
             cascades: self.cascades,

@@ -43,6 +43,7 @@ pub struct Editor<'a> {
     /// What must be found true of stored rows, besides all that follows from the changes to their tables.
     pub work: Vec<super::Work>,
     pub awaited_index: Option<Oid>,
+    pub indexes_to_twin: Vec<Oid>,
     /// Whether it is DROP OWNED, which is a revocation even if no list of privileges changes.
     pub disowns: bool,
     pub notices: Vec<String>,
@@ -67,6 +68,7 @@ impl<'a> Editor<'a> {
             outdated: BTreeSet::new(),
             work: Vec::new(),
             awaited_index: None,
+            indexes_to_twin: Vec::new(),
             disowns: false,
             notices: Vec::new(),
             warnings: Vec::new(),

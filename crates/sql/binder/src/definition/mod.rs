@@ -34,6 +34,7 @@ mod ownership;
 mod partition;
 mod placement;
 mod publication;
+mod reindex;
 pub mod renewal;
 mod retype;
 mod role;
@@ -95,6 +96,13 @@ pub enum Step<'a> {
     Advance(Oid, IndexState),
     /// Removes such an index, unless it is complete.
     Abandon(Oid),
+    /// Declares a twin of this index, to be built likewise.
+    DeclareTwin(Oid),
+    /// Gives an index the storage of its twin, which has been built, and drops the twin.
+    Swap {
+        index: Oid,
+        twin: Oid,
+    },
     /// Brings an old definition up to date.
     Renew(renewal::Renewal),
     /// Does to these temporary tables what their `ON COMMIT` says.
@@ -112,6 +120,9 @@ pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alterat
     let mut editor = Editor::new(circumstances);
     let outcome = match step {
         Step::Begin(Command::CreateIndex(it)) => editor.create_index(it, IndexState::DeleteOnly),
+        Step::Begin(Command::Reindex(it)) => editor.begin_reindex(it),
+        Step::DeclareTwin(index) => editor.declare_twin(index),
+        Step::Swap { index, twin } => editor.swap_with_twin(index, twin),
         Step::Run(command) | Step::Begin(command) => {
             editor.keeping_bodies(command, |it| it.run(command))
         }
@@ -197,7 +208,7 @@ impl Editor<'_> {
             Command::CreateEventTrigger(it) => self.create_event_trigger(it),
             Command::Publish(it) => self.publish(it),
             Command::Truncate(it) => self.truncate(it),
-            Command::Reindex(kind, name) => self.reindex(*kind, name),
+            Command::Reindex(it) => self.reindex(it),
             Command::Lock(it) => self.lock(it),
             Command::DiscardTemporary => self.discard_temporary(),
             Command::CreateRole(it) => self.create_role(it),

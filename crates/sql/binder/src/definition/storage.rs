@@ -1,9 +1,8 @@
-//! TRUNCATE, REINDEX and LOCK, which leave definitions as they are.
+//! TRUNCATE and LOCK, which leave definitions as they are.
 
 use std::collections::BTreeSet;
 
-use catalog::{Emptied, Extent, IndexState, Oid, Privileges, Reached, Relation, Sequence, Table};
-use parser::ast::QualifiedName;
+use catalog::{Emptied, Extent, IndexState, Oid, Privileges, Reached, Sequence, Table};
 use parser::ast::definition::{Behavior, Kind, LockTables, TableLock, Truncate};
 use types::sequence::Position;
 use types::{SqlError, SqlState};
@@ -66,30 +65,6 @@ impl Editor<'_> {
                 self.put(sequence);
             }
         }
-        Ok(())
-    }
-
-    pub fn reindex(&mut self, kind: Kind, name: &QualifiedName) -> Bound<()> {
-        let oid = match kind {
-            Kind::Table => self.indexable_named(name)?.oid,
-            _ => self.find(kind, name)?,
-        };
-        self.require_ownership(oid)?;
-        let table = match self.catalog().relation(oid) {
-            Some(Relation::Index(table, _)) => table.oid,
-            _ => oid,
-        };
-        if self.table(table).partitioning.is_some() {
-            return Err(SqlError::unsupported("REINDEX of a partitioned table")
-                .with_hint("Name each partition."));
-        }
-        self.change_table(table, |editor, table| {
-            let indexes = table.indexes.iter_mut();
-            for index in indexes.filter(|it| kind == Kind::Table || it.oid == oid) {
-                crate::routine::renew_index(index, &editor.table(table.oid), &editor.names.catalog);
-                (index.id, index.state) = (editor.new_storage(table.schema), IndexState::Ready);
-            }
-        });
         Ok(())
     }
 

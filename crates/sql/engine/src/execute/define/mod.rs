@@ -5,6 +5,7 @@ mod event_triggers;
 mod fill;
 mod in_use;
 mod refresh;
+mod reindex;
 mod renewal;
 mod rewrite;
 mod validate;
@@ -160,8 +161,10 @@ impl Executor {
         definition: &Definition,
         session_state: &SessionState,
     ) -> Result<bool, Failure> {
-        let Command::CreateIndex(create) = &definition.command else {
-            return Ok(false);
+        let create = match &definition.command {
+            Command::CreateIndex(create) => create,
+            Command::Reindex(it) => return self.reindexes_temporary(it, session_state).await,
+            _ => return Ok(false),
         };
         let (latest, _) = self.catalogs.latest(session_state.database_oid).await?;
         let names = session_state.names_in(session_state.draft.borrow().over(&latest));
@@ -244,6 +247,9 @@ impl Executor {
                 break settled;
             }
         };
+        for &index in &settled.alteration.indexes_to_twin {
+            Box::pin(self.rebuild_by_twin(index, session_state, &sponsor)).await?;
+        }
         (settled.alteration.notices.drain(..)).for_each(|it| sink.notice(it));
         if database != session_state.database_oid
             && session_state

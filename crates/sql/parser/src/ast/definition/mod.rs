@@ -60,7 +60,7 @@ pub enum Command {
     Publish(Publish),
     Truncate(Truncate),
     DiscardTemporary,
-    Reindex(Kind, QualifiedName),
+    Reindex(Reindex),
     Lock(LockTables),
     CreateRole(CreateRole),
     AlterRole(Role, RoleOptions),
@@ -203,6 +203,14 @@ pub struct Drop {
 }
 
 #[derive(Clone, Debug, PartialEq)]
+pub struct Reindex {
+    /// A table or an index.
+    pub kind: Kind,
+    pub name: QualifiedName,
+    pub is_concurrent: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
 pub struct Comment {
     pub subject: Subject,
     pub name: QualifiedName,
@@ -256,6 +264,7 @@ impl Definition {
             Command::Drop(drop) if drop.kind == Kind::Database => Some(self.tag),
             Command::Drop(drop) if drop.is_concurrent => Some("DROP INDEX CONCURRENTLY"),
             Command::CreateIndex(it) if it.is_concurrent => Some("CREATE INDEX CONCURRENTLY"),
+            Command::Reindex(it) if it.is_concurrent => Some("REINDEX CONCURRENTLY"),
             _ => None,
         }
     }
@@ -265,6 +274,7 @@ impl Definition {
         match &self.command {
             Command::CreateDatabase(..) | Command::CreateIndex(_) => true,
             Command::Drop(drop) => drop.kind == Kind::Database,
+            Command::Reindex(it) => it.is_concurrent,
             _ => false,
         }
     }

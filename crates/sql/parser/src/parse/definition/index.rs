@@ -129,9 +129,26 @@ pub fn reindex(statement: pg::ReindexStmt) -> Parsed<Command> {
         name: _,
         params,
     } = statement;
-    if !params.is_empty() {
-        let error = SqlError::unsupported("REINDEX with CONCURRENTLY or any other option");
-        return Err(error.with_hint("Create a second index, then drop the first."));
+    let mut is_concurrent = false;
+    for (option, value) in node::each(params, node::option)? {
+        let is_on = match value.map(node::constant_text).transpose()? {
+            None => true,
+            Some(text) => types::wire::parse(types::Type::Boolean, &text)? == true.into(),
+        };
+        match &*option {
+            "concurrently" => is_concurrent = is_on,
+            "verbose" => {}
+            _ => {
+                return Err(SqlError::unsupported(format_args!(
+                    "the option \"{option}\" of REINDEX"
+                )));
+            }
+        }
     }
-    Ok(Command::Reindex(kind, relation(name)?))
+    let name = relation(name)?;
+    Ok(Command::Reindex(crate::ast::definition::Reindex {
+        kind,
+        name,
+        is_concurrent,
+    }))
 }

@@ -12,12 +12,14 @@ import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 
 import psycopg
 from browse import open_browser, sees, until
 from psycopg import errors
 from selenium.webdriver.common.by import By
+from selenium.webdriver.remote.webdriver import WebDriver
+from selenium.webdriver.support.select import Select
 
 # Keeps each text that a part of the page has had, so that none is missed between two looks.
 RECORD = """
@@ -49,7 +51,7 @@ class Cluster:
                 os.kill(self.nodes[name]["pid"], signal.SIGCONT)
 
     @contextmanager
-    def repeating(self, statement):
+    def repeating(self, statement, *preparations):
         has_ended = threading.Event()
 
         def repeat():
@@ -58,6 +60,8 @@ class Cluster:
                     session.execute(statement)
 
         with self.session(autocommit=True) as session, ThreadPoolExecutor() as pool:
+            for preparation in preparations:
+                session.execute(preparation)
             repeats = pool.submit(repeat)
             try:
                 yield
@@ -141,6 +145,69 @@ def the_holder_of_a_hot_row_stays_the_blocker(browser, cluster):
         assert all(int(it[1]) == holder.info.backend_pid and "block" in it[2] for it in heads), shown
 
 
+def a_statement_that_always_times_out_is_among_the_slowest(browser: WebDriver, cluster: Cluster) -> None:
+    with cluster.session(autocommit=True) as session:
+        session.execute("SELECT pg_stat_statements_reset(); SET statement_timeout = 700")
+        for _ in range(2):
+            with suppress(errors.QueryCanceled):
+                session.execute("SELECT pg_sleep(60) AS hopeless")
+    Select(browser.find_element(By.ID, "order")).select_by_value("mean")
+    sees(browser, "statements", "hopeless")
+    cells = browser.find_elements(By.XPATH, "//div[@id='statements']//tr[.//code[contains(., 'hopeless')]]/td")
+    calls, _, mean, *_, failures = [it.text for it in cells[1:]]
+    assert (calls, failures) == ("2", "2") and re.fullmatch(r"[7-9]\d\d ms|[\d.]+ s", mean), (calls, failures, mean)
+
+
+def a_waiter_with_a_long_key_stays_in_view_among_idle_transactions(browser: WebDriver, cluster: Cluster) -> None:
+    browser.set_window_size(1280, 1600)
+    with ThreadPoolExecutor() as pool, ExitStack() as stack:
+        *idle, waiter, holder = [stack.enter_context(cluster.session()) for _ in range(11)]
+        for session in idle:
+            session.execute("SELECT FROM t")
+        holder.execute("UPDATE settlement_lines SET n = 1")
+        waiting = pool.submit(waiter.execute, "UPDATE settlement_lines SET n = 2")
+        until(browser, lambda: f"waits for {holder.info.backend_pid}" in row_of(browser, waiter), "the waiter is not shown")
+        sees(browser, "lasting", "pg_stat_activity has 3 more")
+        assert "waits for" in row_of(browser, waiter)
+        assert browser.execute_script("return lasting.scrollWidth <= lasting.clientWidth"), "the buttons are out of view"
+        browser.save_screenshot("long-key.png")
+        holder.rollback()
+        waiting.result()
+
+
+def a_wait_on_the_fast_path_is_shown(browser: WebDriver, cluster: Cluster) -> None:
+    with cluster.session() as holder:
+        holder.execute("UPDATE t SET n = 0 WHERE id = 1")
+        with cluster.repeating("UPDATE t SET n = 2 WHERE id = 1", "SET lock_timeout = '900 ms'"):
+            sees(browser, "lasting", f"1 fast-path transaction waiting for {holder.info.backend_pid}, which has t ")
+
+
+def a_migration_that_waits_names_its_table(browser: WebDriver, cluster: Cluster) -> None:
+    with ThreadPoolExecutor() as pool, cluster.session() as migration, cluster.session() as writer:
+        writer.execute("UPDATE t SET n = 0 WHERE id = 1; UPDATE settlement_lines SET n = 0")
+        waiting = pool.submit(migration.execute, "ALTER TABLE settlement_lines DROP n")
+        until(browser, lambda: re.search(r"waits for \d+\s+table settlement_lines", row_of(browser, migration)), "no table is named")
+        writer.rollback()
+        waiting.result()
+
+
+def a_restart_is_no_fault_of_the_network(browser: WebDriver, cluster: Cluster) -> None:
+    os.kill(cluster.nodes["data-3"]["pid"], signal.SIGTERM)
+    sees(browser, "events", "data-3 is down")
+    subprocess.run(["ledgerline", "local", "restart", "--dir", cluster.folder, "data-3"], check=True)
+    sees(browser, "events", "data-3 is up")
+    sees(browser, "health", "The cluster is healthy")
+    assert "check the network" not in browser.find_element(By.ID, "events").get_attribute("textContent")
+
+
+def a_request_that_fails_is_explained(browser: WebDriver) -> None:
+    browser.execute_script("window.fetch = () => Promise.reject(new TypeError('Failed to fetch'))")
+    sees(browser, "health", "the coordinator cannot be reached")
+    sees(browser, "lasting", "the coordinator cannot be reached")
+    browser.refresh()
+    sees(browser, "figures", "reads included")
+
+
 def latencies_are_right_to_a_fifth(browser, cluster):
     def is_right(text):
         shown = re.search(r"p99\s+([\d.]+) s\s+median ([\d.]+) s", text)
@@ -187,12 +254,20 @@ def main():
         cluster = Cluster(folder, next(line.split()[1] for line in nodes.stdout if "watch:" in line))
         with cluster.session(autocommit=True) as session:
             session.execute("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1)")
+            session.execute("CREATE TABLE settlement_lines (batch uuid, line uuid, n int, PRIMARY KEY (batch, line))")
+            session.execute("INSERT INTO settlement_lines VALUES (gen_random_uuid(), gen_random_uuid())")
         browser.get(cluster.console)
         try:
             its_own_queries_are_no_commits(browser, cluster)
             one_waiter_counts_once(browser, cluster)
             a_waiter_is_shown_with_a_row_of_its_blocker(browser, cluster)
             waits_that_keep_starting_again_count_against_an_old_holder(browser, cluster)
+            a_statement_that_always_times_out_is_among_the_slowest(browser, cluster)
+            a_waiter_with_a_long_key_stays_in_view_among_idle_transactions(browser, cluster)
+            a_wait_on_the_fast_path_is_shown(browser, cluster)
+            a_migration_that_waits_names_its_table(browser, cluster)
+            a_restart_is_no_fault_of_the_network(browser, cluster)
+            a_request_that_fails_is_explained(browser)
             the_holder_of_a_hot_row_stays_the_blocker(browser, cluster)
             latencies_are_right_to_a_fifth(browser, cluster)
             an_event_that_nobody_watched_has_no_one_time(browser, cluster)

@@ -419,6 +419,7 @@ impl Call {
         else {
             return StatementCounts {
                 errors: 1,
+                failed: self.spent,
                 ..either_way
             };
         };

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Histogram, State, Traffic};
 
-/// Of one statement. All but `errors` and `retries` are of the calls that succeeded.
+/// Of one statement. All but `errors`, `retries` and `failed` are of the calls that succeeded.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StatementCounts {
     pub calls: u64,
@@ -26,6 +26,9 @@ pub struct StatementCounts {
     pub fast_calls: u64,
     /// Why it last kept a transaction from being one.
     pub slow_path_reason: Option<Cow<'static, str>>,
+    /// The time that the calls which failed took. Other coordinators send it only as [`crate::Topic::FailedTimes`].
+    #[serde(skip)]
+    pub failed: Duration,
 }
 
 impl StatementCounts {
@@ -42,7 +45,9 @@ impl StatementCounts {
             round_trips,
             fast_calls,
             slow_path_reason,
+            failed,
         } = other;
+        self.failed += failed;
         if calls > 0 && (self.calls == 0 || shortest < self.shortest) {
             self.shortest = shortest;
         }

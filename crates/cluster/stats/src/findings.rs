@@ -26,6 +26,8 @@ pub enum Topic {
     ResetStatements(StatementKey),
     /// Forgets the counts of this database, and of its tables and indexes.
     ResetCounts(u32),
+    /// The statements that have failed, each with the time of those calls as its `total`. From cluster version 8.
+    FailedTimes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +110,16 @@ impl State {
 }
 
 impl Findings {
+    /// Gives its statements the `times` of their failed calls, which are the answer to [`Topic::FailedTimes`].
+    pub fn set_failed_times(&mut self, times: &Self) {
+        for (key, (_, counts)) in &mut self.statements {
+            counts.failed = times
+                .statements
+                .get(key)
+                .map_or(Duration::ZERO, |it| it.1.total);
+        }
+    }
+
     pub fn add(&mut self, other: Self) {
         let Self {
             load,

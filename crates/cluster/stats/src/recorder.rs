@@ -101,6 +101,7 @@ impl Recorder {
                 };
                 found.statements.extend(totals.statements.iter().map(shown));
             }
+            Topic::FailedTimes => found.statements.extend(totals.failed_times()),
             Topic::Counts => {
                 totals.share_out();
                 (found.databases, found.relations) =
@@ -147,6 +148,20 @@ impl Totals {
             entry.unshared.1 + counts.rows,
         );
         entry.counts.add(counts);
+    }
+
+    fn failed_times(&self) -> impl Iterator<Item = (StatementKey, (Arc<str>, StatementCounts))> {
+        let failed = self
+            .statements
+            .iter()
+            .filter(|(_, it)| it.counts.errors > 0);
+        failed.map(|(key, it)| {
+            let counts = StatementCounts {
+                total: it.counts.failed,
+                ..StatementCounts::default()
+            };
+            (*key, (Arc::default(), counts))
+        })
     }
 
     #[cold]

@@ -19,10 +19,11 @@ import { byId, counted, element, empty, number, percent, show, small, span, tabl
  * @property {number | null} blocked_by
  * @property {string | null} wants
  */
+/** @typedef {{blocked_by: number, wants: string, waiters: number}} UnnamedWait */
 /** @typedef {{table: string, key: string | null, busy: number, waiters: number, shard: number}} HotKey */
 /** @typedef {Record<"calls" | "total" | "mean" | "longest" | "errors" | "round_trips" | "fast_path_calls", number> & {query: string, slow_path_reason: string | null}} Statement */
 /** @typedef {"total" | "mean" | "errors"} Order */
-/** @typedef {{lasting: Session[], lasting_count: number, hot_keys: HotKey[]} & Record<Order, Statement[]>} Activity */
+/** @typedef {{lasting: Session[], lasting_count: number, unnamed_waits: UnnamedWait[], hot_keys: HotKey[]} & Record<Order, Statement[]>} Activity */
 
 /** The rows of the look before. @type {Session[]} */
 let earlier = [];
@@ -40,7 +41,8 @@ export function showActivity(activity) {
   earlier = activity.lasting;
   const chosen = activity[/** @type {Order} */ (/** @type {HTMLSelectElement} */ (byId("order")).value)];
   const rest = count > lasting.length && empty(`pg_stat_activity has ${number(count - lasting.length)} more.`);
-  show("lasting", count ? sessions(lasting) : empty("Nothing is blocked, and no transaction is over a second old."), rest);
+  const waits = activity.unnamed_waits.map(unnamedWait);
+  show("lasting", count ? sessions(lasting) : !waits.length && empty("Nothing is blocked, and no transaction is over a second old."), ...waits, rest);
   show("hot-keys", ...(keys.length ? keys.map(hotKey) : [empty("No row is in much demand.")]));
   show("statements", chosen.length ? statements(chosen) : empty("There are none yet."));
 }
@@ -62,7 +64,7 @@ function sessions(rows) {
     ["State", "", (it) => [it.state, small(it.age !== null && `began ${span(Math.max(0, it.age))} ago`)]],
     [
       "Locks",
-      "",
+      "locks",
       (it) => [
         it.blocks !== null && element("div", { class: "toned bad" }, `${it.is_past ? "just blocked" : "blocks"} ${counted(it.blocks, "other")}`, small(it.holds)),
         it.blocked_by !== null && element("div", { class: "toned warn" }, `waits for ${it.blocked_by || "a commit"}`, small(it.wants)),
@@ -71,6 +73,12 @@ function sessions(rows) {
     ["Latest statement", "statement", (it) => [code(it.query)]],
     ["", "number", (it) => [it.state === "active" && button(it, "Cancel", "Cancel statement"), button(it, "Terminate", "End session")]],
   ]);
+}
+
+/** The shards know a transaction on the fast path only by its number. @param {UnnamedWait} it @returns {Element} */
+function unnamedWait({ blocked_by: blocker, wants, waiters }) {
+  const text = `${counted(waiters, "fast-path transaction")} waiting for ${blocker || "a commit"}, which has ${wants}. `;
+  return element("p", { class: "toned warn note" }, text, small("Their sessions show as active for up to 4 s."));
 }
 
 /** @param {HotKey} it @returns {Element} */
@@ -89,8 +97,8 @@ function statements(rows) {
     ["Total", "number", (it) => [span(it.total / 1000)]],
     ["Mean", "number", (it) => [span(it.mean / 1000)]],
     ["Longest", "number", (it) => [span(it.longest / 1000)]],
-    ["Round trips", "number", (it) => [number(it.round_trips / (it.calls || 1))]],
-    ["Fast path", "number", (it) => [it.round_trips || it.fast_path_calls ? percent(it.fast_path_calls, it.calls) : "–"]],
+    ["Round trips", "number", (it) => [number(it.round_trips / (it.calls - it.errors || 1))]],
+    ["Fast path", "number", (it) => [it.round_trips || it.fast_path_calls ? percent(it.fast_path_calls, it.calls - it.errors) : "–"]],
     ["Errors", "number", (it) => [number(it.errors)]],
   ]);
 }

@@ -19,10 +19,16 @@ let isServing = false;
 /** @param {string} name @param {object} [body] @returns {Promise<any>} */
 async function call(name, body) {
   const headers = { Authorization: `Bearer ${sessionStorage.token ?? ""}`, "Content-Type": "application/json" };
-  const response = await fetch(`api/${name}`, { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const request = { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal: AbortSignal.timeout(TIMEOUT_MS) };
+  const response = await fetch(`api/${name}`, request).catch(explain);
   if (response.status === 401 && name !== "login") startAfresh();
-  if (!response.ok) throw new Error((await response.text()).trim());
-  return response.json();
+  if (!response.ok) throw new Error((await response.text().catch(explain)).trim());
+  return response.json().catch(explain);
+}
+
+/** Each browser has its own words for a request that failed, and none helps an operator. @param {Error} error @returns {never} */
+function explain(error) {
+  throw new Error(error.name === "TimeoutError" ? `the coordinator has not answered for ${TIMEOUT_MS / 1000} s` : "the coordinator cannot be reached");
 }
 
 /** Shows the console, or without a token the login. @param {string} token @returns {void} */

@@ -45,8 +45,8 @@ export function showLoad(load) {
   const sessions = Object.values(load.sessions).reduce((sum, count) => sum + count, 0);
   show(
     "figures",
-    figure("Commits a second", now && number(now.commits), now && `${percent(now.fast, now.commits)} on the fast path`),
-    figure("Latency, p99", now?.commits ? span(now.p99) : undefined, now?.commits ? `median ${span(now.p50)}` : undefined),
+    figure("Commits a second, reads included", now && number(now.commits), now && `${percent(now.fast, now.commits)} are writes on the fast path`),
+    figure("Latency, p99", now?.commits ? span(now.p99) : undefined, now?.commits ? `median ${span(now.p50)}, reads included` : undefined),
     figure("Errors a second", now && number(now.errors), code ? `mostly ${ERRORS[code] ?? code}` : "seen by clients"),
     figure("Retries a second", now && number(now.retries), "unseen by clients"),
     figure("Sessions", number(sessions), `${number(load.sessions.Active ?? 0)} active`),

@@ -14,6 +14,9 @@ use crate::Monitor;
 
 /// How many the console shows.
 const MAX_KEPT: usize = 50;
+/// A node's links and its health are news only once a trouble has lasted this many seconds. Its peers take a
+/// moment to reach a node that has restarted.
+const SETTLING_SECONDS: u64 = 5;
 
 /// The two looks between which something happened, in seconds since 1970.
 type Span = [u64; 2];
@@ -22,6 +25,8 @@ type Span = [u64; 2];
 pub struct Events {
     last: RefCell<Option<Rc<ClusterStatus>>>,
     last_looked: Cell<u64>,
+    /// Each present trouble of a node's links or health, and when it was first seen, until it has been told.
+    troubles: RefCell<BTreeMap<String, Option<u64>>>,
     /// The latest first.
     recent: RefCell<VecDeque<(Span, Event)>>,
 }
@@ -47,6 +52,22 @@ impl Events {
     pub fn recent(&self) -> VecDeque<(Span, Event)> {
         self.recent.borrow().clone()
     }
+
+    /// Those of the `present` troubles that have now lasted long enough, and have not been told.
+    fn settled(&self, present: impl Iterator<Item = String>, now: u64) -> Vec<Event> {
+        let (known, mut settled) = (self.troubles.take(), Vec::new());
+        for trouble in present {
+            let mut since = known.get(&trouble).copied().unwrap_or(Some(now));
+            if since
+                .take_if(|since| now >= *since + SETTLING_SECONDS)
+                .is_some()
+            {
+                settled.push(Trouble(trouble.clone()));
+            }
+            self.troubles.borrow_mut().insert(trouble, since);
+        }
+        settled
+    }
 }
 
 impl Monitor {
@@ -62,7 +83,8 @@ impl Monitor {
             return;
         };
         let mut recent = self.events.recent.borrow_mut();
-        for event in changes(&last, status) {
+        let settled = (self.events).settled(status.nodes.iter().flat_map(passing_troubles), now);
+        for event in changes(&last, status).into_iter().chain(settled) {
             match &event {
                 _ if self.setup.role != Role::Oracle => {}
                 News(text) => tracing::info!(target: "cluster", "{text}"),
@@ -139,13 +161,22 @@ fn changes_of_node(old: &NodeStatus, new: &NodeStatus, events: &mut Vec<Event>) 
         Standing::Lost => events.push(Trouble(format!("{name} is given up for lost"))),
         standing => events.push(News(format!("{name} is {standing}"))),
     }
-    let known = old.troubles();
+    let known = [old.troubles(), passing_troubles(new)].concat();
     events.extend(
         new.troubles()
             .into_iter()
             .filter(|it| !known.contains(it))
             .map(Trouble),
     );
+}
+
+/// Those of a node's troubles that may pass by themselves: all but its warnings.
+fn passing_troubles(node: &NodeStatus) -> Vec<String> {
+    NodeStatus {
+        warnings: Vec::new(),
+        ..node.clone()
+    }
+    .troubles()
 }
 
 fn changes_of_group(name: &str, old: &GroupStatus, new: &GroupStatus, events: &mut Vec<Event>) {
@@ -155,5 +186,21 @@ fn changes_of_group(name: &str, old: &GroupStatus, new: &GroupStatus, events: &m
             events.push(News(format!("{name} has elected {leader} as its leader")));
         }
         _ => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_trouble_is_told_once_and_only_if_it_lasts() {
+        let events = Events::default();
+        let look =
+            |present: &[&str], now| events.settled(present.iter().map(|it| (*it).to_owned()), now);
+        assert_eq!(look(&["cut", "restart"], 100), []);
+        assert_eq!(look(&["cut"], 102), []);
+        assert_eq!(look(&["cut", "restart"], 105), [Trouble("cut".into())]);
+        assert_eq!(look(&["cut"], 111), []);
     }
 }

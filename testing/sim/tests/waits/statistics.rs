@@ -58,6 +58,18 @@ fn a_blocker_of_any_kind_is_found_and_ended_from_another_coordinator() {
                     "{hold}"
                 );
                 assert_eq!(pair.second(BLOCKED_BY_LOCKS).await, "batch", "{hold}");
+                let table = pair
+                    .second("SELECT DISTINCT relname FROM ledgerline.lock_waits")
+                    .await;
+                assert_eq!(
+                    table,
+                    if event == "advisory" {
+                        "null"
+                    } else {
+                        "accounts"
+                    },
+                    "{hold}"
+                );
                 assert_eq!(pair.second(END_BLOCKERS).await, "t");
             };
             zip(waiter.execute(want), operator).await.0.unwrap();

@@ -1,7 +1,8 @@
 /* console */
 WITH waits AS (
     -- A fast transaction's wait begins anew each second, so the age of its blocker counts too.
-    SELECT w.pid, blocking_pid, shard, concat_ws(' ', coalesce(relname::text, locktype || ' lock'), key) AS wanted
+    SELECT w.pid, blocking_pid, shard,
+        concat_ws(' ', CASE locktype WHEN 'relation' THEN 'table' END, coalesce(relname::text, CASE locktype WHEN 'relation' THEN 'lock' ELSE locktype || ' lock' END), key) AS wanted
     FROM ledgerline.lock_waits w LEFT JOIN pg_stat_activity a ON a.pid = blocking_pid
     WHERE waited IS NULL OR waited >= '250 ms' OR xact_start < statement_timestamp() - interval '1 s'
 ), pairs AS (
@@ -20,23 +21,29 @@ WITH waits AS (
 ), blocked AS (
     SELECT DISTINCT ON (pid) pid, blocking_pid AS blocked_by, wanted AS wants FROM pairs ORDER BY pid, is_queued, blocking_pid, wanted
 ), lasting AS (
-    -- The head of each queue comes first: it blocks others, and waits for nobody.
+    -- The head of each queue comes first: it blocks others, and waits for nobody. Sessions that are merely old come last.
     SELECT pid, coordinator, usename AS role, application_name AS application, state, query, xact_start AS began,
         extract(epoch FROM statement_timestamp() - xact_start)::float8 AS age, blocks, holds, blocked_by, wants
     FROM pg_stat_activity JOIN ledgerline.sessions USING (pid)
         LEFT JOIN blockers USING (pid) LEFT JOIN blocked USING (pid)
-    WHERE pid <> pg_backend_pid() AND (blocks > 0 OR xact_start < statement_timestamp() - interval '1 s')
-    ORDER BY blocks IS NULL, blocked_by IS NOT NULL, blocks DESC, xact_start
+    WHERE pid <> pg_backend_pid() AND (blocks > 0 OR blocked_by IS NOT NULL OR xact_start < statement_timestamp() - interval '1 s')
+    ORDER BY blocks IS NULL AND blocked_by IS NULL, blocks IS NULL, blocked_by IS NOT NULL, blocks DESC, xact_start
+), unnamed_waits AS (
+    SELECT blocking_pid AS blocked_by, wanted AS wants, count(*) AS waiters FROM waits WHERE pid IS NULL GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 4
 ), hot_keys AS (
     SELECT relname AS table, key, busy, waiters, shard FROM ledgerline.hot_keys ORDER BY busy + waiters DESC LIMIT 6
 ), statements AS (
-    SELECT query, calls, total_exec_time AS total, mean_exec_time AS mean, max_exec_time AS longest,
+    -- Calls that failed count too, or a statement that always times out would seem to take no time.
+    SELECT query, calls + errors AS calls, total_exec_time + failed_exec_time AS total,
+        (total_exec_time + failed_exec_time) / greatest(calls + errors, 1) AS mean,
+        greatest(max_exec_time, failed_exec_time / greatest(errors, 1)) AS longest,
         errors, round_trips, fast_path_calls, slow_path_reason
     FROM ledgerline.statements WHERE query NOT LIKE '/* console */%'
 )
 SELECT json_build_object(
     'lasting_count', (SELECT count(*) FROM lasting),
     'lasting', (SELECT coalesce(json_agg(it), '[]') FROM (SELECT * FROM lasting LIMIT 8) it),
+    'unnamed_waits', (SELECT coalesce(json_agg(it), '[]') FROM unnamed_waits it),
     'hot_keys', (SELECT coalesce(json_agg(it), '[]') FROM hot_keys it),
     'total', (SELECT coalesce(json_agg(it), '[]') FROM (SELECT * FROM statements ORDER BY total DESC LIMIT 8) it),
     'mean', (SELECT coalesce(json_agg(it), '[]') FROM (SELECT * FROM statements ORDER BY mean DESC LIMIT 8) it),

@@ -4,14 +4,15 @@
 //! transaction, and whoever wants the row waits for the latter.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use base::{Key, TableId, TxnId};
-use catalog::Oid;
+use catalog::{Catalog, Oid};
 use stats::Pid;
 use stats::locks::{Held, Holding, Wait};
 use types::Value;
 
-use super::{Need, Observed};
+use super::{Need, Observed, Store};
 use crate::relation::Definition;
 
 pub const RELATIONS: &[Definition] = &[relation! {
@@ -113,6 +114,64 @@ impl Lock {
 }
 
 impl Observed {
+    /// The locks on the relations that `wait` may be for. A definition that waits at its coordinator does
+    /// not say for which, but it has already locked those that it changes.
+    fn awaited_relations(&self, wait: &Wait) -> Vec<Lock> {
+        if wait.lock.is_some() {
+            return Vec::from_iter(Some(Lock::wanted(wait)).filter(|it| it.relation.is_some()));
+        }
+        let own = (self.shards.held.iter()).filter(|it| wait.waiters.contains(&it.holder));
+        let locks = own.filter_map(|held| match &held.what {
+            Holding::Key {
+                key,
+                is_shared: false,
+            } => Lock::on_key(key, false),
+            _ => None,
+        });
+        locks.filter(|it| it.relation.is_some()).collect()
+    }
+
+    fn all_awaited_relations(&self) -> Vec<Lock> {
+        (self.shards.waits.iter())
+            .flat_map(|it| self.awaited_relations(it))
+            .collect()
+    }
+
+    pub fn databases_of_awaited_tables(&self) -> BTreeSet<Oid> {
+        let databases = self
+            .all_awaited_relations()
+            .into_iter()
+            .filter_map(|it| it.database);
+        databases
+            .filter(|it| self.judge.cluster().database(*it).is_some())
+            .collect()
+    }
+
+    pub fn name_awaited_tables(&mut self, catalog: &Rc<Catalog>) {
+        for lock in self.all_awaited_relations() {
+            if let Some(table) = lock.relation.and_then(|it| catalog.table(it)) {
+                let (catalog, table) = (catalog.clone(), table.clone());
+                self.awaited_tables
+                    .insert(table.oid, Store { catalog, table });
+            }
+        }
+    }
+
+    /// Of several that it may be, one that a blocker has written.
+    pub(super) fn awaited_table(&self, wait: &Wait) -> Option<&Store> {
+        let is_written = |store: &&Store| {
+            let mut held = self.shards.held.iter();
+            held.any(|it| {
+                wait.blockers.contains(&it.holder) && it.what == Holding::Writes(store.table.id)
+            })
+        };
+        let relations = self.awaited_relations(wait);
+        let mut tables = relations
+            .iter()
+            .filter_map(|it| self.awaited_tables.get(&it.relation?));
+        tables.clone().find(is_written).or_else(|| tables.next())
+    }
+
     /// Each with its session, its transaction, and whether it is granted.
     fn locks(&self) -> BTreeSet<(Option<Pid>, TxnId, Lock, bool)> {
         let granted = |txn, lock| (self.sessions.owner(txn), txn, lock, true);

@@ -46,6 +46,8 @@ pub struct Observed {
     pub shards: Inspection,
     columns: Vec<columns::Summary>,
     stores: BTreeMap<TableId, Store>,
+    /// The tables that are waited for as a whole, by their own OIDs.
+    awaited_tables: BTreeMap<Oid, Store>,
 }
 
 /// The table to which some keys belong, and the catalog of its database.
@@ -67,6 +69,7 @@ impl Observed {
             shards: Inspection::default(),
             columns: Vec::new(),
             stores: BTreeMap::new(),
+            awaited_tables: BTreeMap::new(),
         }
     }
 

@@ -29,6 +29,7 @@ pub const RELATIONS: &[Definition] = &[
         round_trips int8 = it.round_trips,
         fast_path_calls int8 = it.fast_calls,
         slow_path_reason text = it.slow_path_reason.as_deref(),
+        failed_exec_time float8 = it.failed,
     },
     relation! {
         lock_waits 15005, Statistics(Need::Locks) |seen| for (wait, blocker, store) in seen.lock_waits() =>
@@ -36,7 +37,7 @@ pub const RELATIONS: &[Definition] = &[
         blocking_pid int4 = blocker.0,
         waited interval = wait.lock.as_ref().map(|it| it.waited),
         locktype text = match Lock::wanted(wait).kind {
-            "transactionid" if store.is_some() => "row",
+            "transactionid" if seen.store_of_row(wait).is_some() => "row",
             "transactionid" => "relation",
             kind => kind,
         },
@@ -61,9 +62,13 @@ pub const RELATIONS: &[Definition] = &[
 impl Observed {
     fn lock_waits(&self) -> impl Iterator<Item = (&Wait, Pid, Option<&Store>)> {
         self.shards.waits.iter().flat_map(|wait| {
-            let store = wait.lock.as_ref().and_then(|it| self.store_of(&it.key));
+            let store = self.store_of_row(wait).or_else(|| self.awaited_table(wait));
             (self.sessions.blockers(wait).into_iter()).map(move |blocker| (wait, blocker, store))
         })
+    }
+
+    fn store_of_row(&self, wait: &Wait) -> Option<&Store> {
+        self.store_of(&wait.lock.as_ref()?.key)
     }
 
     /// The hottest first.

@@ -32,7 +32,7 @@ impl Context<'_> {
         let mut seen = Observed::new(self.services().mirror(), self.judge());
         match need {
             Need::Sessions => seen.sessions = self.sessions().await,
-            Need::Statements => seen.findings = self.ask(Topic::Statements).await,
+            Need::Statements => seen.findings = self.statements().await,
             Need::Counts => seen.findings = self.ask(Topic::Counts).await,
             Need::Locks => {
                 seen.sessions = self.sessions().await;
@@ -62,7 +62,22 @@ impl Context<'_> {
                 );
             }
         }
+        for database in seen.databases_of_awaited_tables() {
+            seen.name_awaited_tables(&self.executor.catalogs.latest(database).await?.0);
+        }
         Ok(seen)
+    }
+
+    async fn statements(&self) -> Findings {
+        let mut findings = self.ask(Topic::Statements).await;
+        let has_errors = findings.statements.values().any(|it| it.1.errors > 0);
+        if has_errors
+            && findings.silent.is_empty()
+            && self.session_state.cluster_version() >= base::ClusterVersion::V8
+        {
+            findings.set_failed_times(&self.ask(Topic::FailedTimes).await);
+        }
+        findings
     }
 
     pub(super) async fn statistics(

@@ -81,6 +81,7 @@ impl TableId {
     pub const RESTORE: Self = Self(30);
     pub const COUNTER_EXTENTS: Self = Self(31);
     pub const NOTIFICATIONS: Self = Self(35);
+    pub const TRANSACTION_IDS: Self = Self(38);
     pub const TEMPORARY_LEASES: Self = Self(40);
     pub const TEMPORARY_STORAGE: Self = Self(41);
     /// Temporary tables, and their indexes and sequences, are stored from here on.

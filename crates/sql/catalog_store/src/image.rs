@@ -40,6 +40,7 @@ impl Image {
         TableId::RESTORE,
         TableId::COUNTER_EXTENTS,
         TableId::NOTIFICATIONS,
+        TableId::TRANSACTION_IDS,
         TableId::TEMPORARY_LEASES,
         TableId::TEMPORARY_STORAGE,
     ];

@@ -52,6 +52,7 @@ mod types;
 mod value;
 mod vintage;
 pub mod wire;
+mod xid_snapshot;
 
 pub use aggregate::{Accumulator, Aggregate, AggregateFunction, Duplicates, Spread};
 pub use base::Direction;
@@ -84,3 +85,4 @@ pub use sort::{Nulls, SortKey, compare_rows};
 pub use types::{Category, Element, Type};
 pub use value::{Caseless, Label, Padded, Value};
 pub use vintage::Vintage;
+pub use xid_snapshot::XidSnapshot;

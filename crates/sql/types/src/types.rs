@@ -63,6 +63,10 @@ pub enum Type {
     TsQuery,
     /// A configuration of text search, held as its name.
     RegConfig,
+    /// Which transactions had ended, held as its canonical text.
+    Snapshot,
+    /// The same, under its older name.
+    TxidSnapshot,
 }
 
 /// What an array holds: any type but another array. See [`Type::array`] and [`Type::element`].
@@ -165,6 +169,8 @@ entries! {
     TsVector     3614 3643 "tsvector"     "tsvector"                    -1 Other;
     TsQuery      3615 3645 "tsquery"      "tsquery"                     -1 Other;
     RegConfig    3734 3735 "regconfig"    "regconfig"                   4  Other;
+    Snapshot     5038 5039 "pg_snapshot"  "pg_snapshot"                 -1 Other;
+    TxidSnapshot 2970 2949 "txid_snapshot" "txid_snapshot"              -1 Other;
 }
 
 impl Type {
@@ -230,9 +236,12 @@ impl Type {
 
     /// The cluster version that it needs, unless every node has it.
     pub fn since(self) -> Option<base::ClusterVersion> {
-        use Type::{JsonPath, RegConfig, TsQuery, TsVector};
-        matches!(self.scalar(), JsonPath | TsVector | TsQuery | RegConfig)
-            .then_some(base::ClusterVersion::V8)
+        use Type::{JsonPath, RegConfig, Snapshot, TsQuery, TsVector, TxidSnapshot};
+        matches!(
+            self.scalar(),
+            JsonPath | TsVector | TsQuery | RegConfig | Snapshot | TxidSnapshot
+        )
+        .then_some(base::ClusterVersion::V8)
     }
 
     /// The size in a row description: -1 if it varies.
@@ -320,7 +329,10 @@ impl Type {
 
     /// Whether its values can be compared, and so sorted, grouped and indexed.
     pub fn is_ordered(self) -> bool {
-        !matches!(self.scalar(), Self::Json | Self::JsonPath | Self::Void)
+        !matches!(
+            self.scalar(),
+            Self::Json | Self::JsonPath | Self::Void | Self::Snapshot | Self::TxidSnapshot
+        )
     }
 
     /// Whether `COLLATE` applies to it.

@@ -56,15 +56,11 @@ impl Transaction {
         check: impl AsyncFn(&Transaction) -> Result<(), E>,
     ) -> Result<Option<Timestamp>, E> {
         self.check_settled()?;
+        if self.xid.get().is_some() {
+            Box::pin(self.retire_xid()).await?;
+        }
         if !self.has_changed_rows {
-            if (self.reads_to_check()).is_some_and(|it| it.borrow().read_set.has_seen_past_snapshot)
-            {
-                Box::pin(self.verify_now()).await?;
-            }
-            if self.has_row_locks && !base::planted!("commit-lost-locks") {
-                // Nothing need be logged, but its client must not think that it held them all along.
-                Box::pin(self.let_go()).await?;
-            }
+            self.end_unchanged().await?;
             return Ok(None);
         }
         if !base::planted!("commit-while-stale") {
@@ -102,12 +98,27 @@ impl Transaction {
             (Some(reads), _) => Box::pin(owner.prepare_and_watch(reads)).await?,
         };
         let reason = match drive(&self.shared.oracle, &mut owner, action).await {
-            Ending::Committed(at) => return Ok(Some(at)),
+            Ending::Committed(at) => {
+                self.xid.get().inspect(|it| it.note_removed());
+                return Ok(Some(at));
+            }
             Ending::Unknown => return Err(TxnError::OutcomeUnknown.into()),
             Ending::Aborted => TxnError::Interrupted(Interruption::LocksLost),
             Ending::Invalidated => TxnError::Invalidated,
         };
         Err(owner.failure.take().unwrap_or(reason.into()))
+    }
+
+    /// The commit of a transaction that has changed no row.
+    async fn end_unchanged(&mut self) -> Result<(), TxnError> {
+        if (self.reads_to_check()).is_some_and(|it| it.borrow().read_set.has_seen_past_snapshot) {
+            Box::pin(self.verify_now()).await?;
+        }
+        if self.has_row_locks && !base::planted!("commit-lost-locks") {
+            // Nothing need be logged, but its client must not think that it held them all along.
+            Box::pin(self.let_go()).await?;
+        }
+        Ok(())
     }
 
     async fn take_ticket(&self) -> Result<Ticket, TxnError> {

@@ -57,6 +57,7 @@ pub struct Shared {
     /// The slots in which each running transaction may hold locks or watches.
     pub writers: SharedCell<HashMap<TxnId, Vec<SlotRange>>>,
     pub(crate) acks: SharedCell<Acks>,
+    pub(crate) xids: crate::xid::Xids,
 }
 
 impl Coordinator {
@@ -80,6 +81,7 @@ impl Coordinator {
             draw_lane: SharedCell::default(),
             writers: SharedCell::default(),
             acks: SharedCell::default(),
+            xids: Default::default(),
         });
         host.spawn(shared.clone().keep_writers_alive());
         let holds = shared.holds.clone();

@@ -67,6 +67,7 @@ mod transaction;
 mod txn;
 mod views;
 mod watches;
+mod xid;
 
 pub use blind::{
     AddedRows, CommitBatch, MAX_REFUSALS_OUTSIDE_WAVES, Rank, Speculation, Timeouts, Upserts,

@@ -113,6 +113,8 @@ pub struct Transaction {
     written_tables: SmallVec<[TableId; 4]>,
     /// The transaction of which this is a retry.
     pub(crate) predecessor: Option<Inheritance>,
+    /// The id that SQL shows for it, if it has asked for one.
+    pub(crate) xid: std::cell::OnceCell<Box<crate::xid::Xid>>,
 }
 
 impl Transaction {
@@ -157,6 +159,7 @@ impl Transaction {
             reach: Reach::Rows,
             written_tables: SmallVec::new(),
             predecessor: None,
+            xid: Default::default(),
         }
     }
 

@@ -103,6 +103,7 @@ fn literals(ty: Type) -> Vec<String> {
         JsonPath => &["$.b == 7"],
         TsVector => &["paid:2A 7:1"],
         TsQuery => &["7 <-> paid:*"],
+        Snapshot | TxidSnapshot => &["7:9:8"],
         RegConfig => &["simple"],
         Int2Vector | OidVector => &["7 1"],
         Bit | Varbit => &["101"],

@@ -35,4 +35,5 @@ mod stale_reads;
 mod statistics;
 mod table_locks;
 mod torn_reads;
+mod transaction_ids;
 mod unique_keys;

@@ -75,6 +75,10 @@ pub enum Service {
     DroppedObjects,
     /// The text that the client has sent.
     Query,
+    /// The transaction's id as this type, or null if it has asked for none.
+    AssignedId(Type),
+    /// Which ids had ended at the statement's snapshot, as this type.
+    XidSnapshot(Type),
 }
 
 /// Its operands are one for each input. If any input is polymorphic, a record of nulls follows that
@@ -155,6 +159,7 @@ impl Service {
             Self::TransitionRows | Self::TriggerDepth => false,
             Self::Notify | Self::ListeningChannels => false,
             Self::DefinedObjects | Self::DroppedObjects | Self::Query => false,
+            Self::AssignedId(_) | Self::XidSnapshot(_) => false,
             Self::Statistics(_) | Self::Replication(_) => false,
         }
     }
@@ -182,7 +187,9 @@ impl Service {
             Self::Statistics(statistic) => statistic.volatility(),
             Self::Replication(Replication::PublishedTables) => Volatility::Stable,
             Self::Replication(_) => Volatility::Volatile,
-            Self::ListeningChannels => Volatility::Stable,
+            Self::ListeningChannels | Self::AssignedId(_) | Self::XidSnapshot(_) => {
+                Volatility::Stable
+            }
             Self::DefinedObjects | Self::DroppedObjects | Self::Query => Volatility::Stable,
             Self::CheckIndex | Self::Notify => Volatility::Volatile,
             Self::Random | Self::RandomUuid | Self::RandomBytes => Volatility::Volatile,

@@ -36,6 +36,7 @@ pub(crate) mod regex;
 mod replication;
 mod sequences;
 mod sets;
+mod snapshots;
 mod statistics;
 mod strings;
 mod text_search;
@@ -87,6 +88,7 @@ const LATER_FAMILIES: &[(ClusterVersion, Define)] = &[
     (ClusterVersion::V8, json_paths::define),
     (ClusterVersion::V8, text_search::define),
     (ClusterVersion::V8, event_triggers::define),
+    (ClusterVersion::V8, snapshots::define),
 ];
 
 /// The longest text that an expression may build, so that a short query cannot exhaust a shard.

@@ -16,8 +16,8 @@ const FUNCTIONS: &str = "
     regr_count regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy row_security_active
     set_masklen setseed sind tand timeofday timetz to_ascii to_regcollation to_regoper
     to_regoperator ts_debug ts_headline ts_lexize ts_parse ts_rewrite ts_rank_cd ts_stat
-    ts_token_type tsmultirange tsrange tstzmultirange tstzrange txid_current_if_assigned
-    txid_current_snapshot txid_status unistr upper_inc upper_inf xml_is_well_formed
+    ts_token_type tsmultirange tsrange tstzmultirange tstzrange
+    txid_status unistr upper_inc upper_inf xml_is_well_formed
     xml_is_well_formed_content xml_is_well_formed_document xmlagg xmlcomment xpath xpath_exists
     armor dearmor decrypt decrypt_iv encrypt encrypt_iv set_limit strict_word_similarity";
 
@@ -30,8 +30,8 @@ const SEARCH_OPERATORS: &str = "< <= > >= @> <@";
 const TYPES: &str = "
     aclitem box cid cidr circle cstring datemultirange daterange int4multirange int4range
     int8multirange int8range line lseg macaddr macaddr8 money nummultirange numrange path
-    pg_snapshot point polygon refcursor regcollation regdictionary regoper regoperator tid timetz
-    tsmultirange tsrange tstzmultirange tstzrange txid_snapshot unknown xid xml";
+    point polygon refcursor regcollation regdictionary regoper regoperator tid timetz
+    tsmultirange tsrange tstzmultirange tstzrange unknown xid xml";
 
 fn is_among(list: &str, name: &str) -> bool {
     list.split_whitespace().any(|listed| listed == name)

@@ -9,6 +9,7 @@ use crate::search::{Configuration, Query, Vector};
 use crate::time::{Date, Interval, Time, Timestamp};
 use crate::{
     Array, Dimension, Float, Inet, Numeric, Padded, Record, SqlError, SqlState, Type, Value,
+    XidSnapshot,
 };
 
 const JSONB_VERSION: u8 = 1;
@@ -39,6 +40,7 @@ pub(super) fn read(ty: Type, mut bytes: &[u8]) -> Result<Value, SqlError> {
             [JSONB_VERSION] => return parse(ty, utf8(bytes)?),
             [version] => return Err(unknown_jsonb_version(version)),
         },
+        Type::Snapshot | Type::TxidSnapshot => XidSnapshot::read_binary(rest)?.into(),
         Type::TsVector => Vector::read_binary(rest)?.into_value()?,
         Type::TsQuery => Query::read_binary(rest)?.into(),
         Type::RegConfig => parse(ty, &int4(rest)?.to_string())?,
@@ -217,6 +219,9 @@ fn write_text(text: &str, ty: Type, out: &mut impl BufMut) {
             out.put_u8(JSONB_VERSION);
             out.put_slice(text.as_bytes());
         }
+        Type::Snapshot | Type::TxidSnapshot => XidSnapshot::parse(text)
+            .unwrap_or_default()
+            .write_binary(out),
         Type::TsVector => Vector::parse(text).unwrap_or_default().write_binary(out),
         Type::TsQuery => Query::parse(text, None)
             .unwrap_or_default()

@@ -37,6 +37,7 @@ pub fn parse_in(ty: Type, text: &str, style: &Style) -> Result<Value, SqlError> 
         }
         Type::Json => json::check(text).map(|_| text)?.into(),
         Type::Jsonb => Value::Jsonb(text.parse()?),
+        Type::Snapshot | Type::TxidSnapshot => crate::XidSnapshot::parse(text)?.into(),
         Type::JsonPath => json::Path::canonical(text)?.into(),
         Type::TsVector => search::Vector::parse(text)?.into_value()?,
         Type::TsQuery => search::Query::parse(text, None)?.into(),

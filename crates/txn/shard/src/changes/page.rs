@@ -46,6 +46,7 @@ impl<'a> PageBuilder<'a> {
         let is_commit = |table| match table {
             // Or each reader's progress would be news for every reader.
             TableId::HISTORY_HOLDS => false,
+            TableId::TRANSACTION_IDS => false,
             _ if TableId::is_temporary(table) => false,
             // Garbage collection deletes these, outside any transaction.
             TableId::TABLE_TOMBSTONES => change.after.is_some(),

@@ -76,6 +76,19 @@ impl Services<'_> {
         (self.session_state).require(self.current_role(), any_of, object, self.catalog)
     }
 
+    /// Notes what a retry, or a later snapshot, must know of a call.
+    fn note_call(&self, service: Service, operands: &[Value]) {
+        // No client can tell one hidden key from another.
+        if service.volatility() == Volatility::Volatile && service != Service::RowKey {
+            self.session_state.effects.note(Effect::CalledVolatile);
+        }
+        if matches!(service, Service::StatementTime | Service::ClockTime) {
+            self.session_state.has_read_clock.set(true);
+            self.fix_serializable_snapshot();
+        }
+        (self.catalog_reads).inspect(|it| it.note_call(service, operands));
+    }
+
     /// `None` if the answer must be waited for.
     pub(super) fn answer(
         &self,
@@ -87,15 +100,7 @@ impl Services<'_> {
         if self.session_state.calls.are_confined() {
             super::routine::confined::check_service(service)?;
         }
-        // No client can tell one hidden key from another.
-        if service.volatility() == Volatility::Volatile && service != Service::RowKey {
-            self.session_state.effects.note(Effect::CalledVolatile);
-        }
-        if matches!(service, Service::StatementTime | Service::ClockTime) {
-            self.session_state.has_read_clock.set(true);
-            self.fix_serializable_snapshot();
-        }
-        (self.catalog_reads).inspect(|it| it.note_call(service, operands));
+        self.note_call(service, operands);
         Ok(Some(match service {
             Service::TimeZone => Value::Text(self.session_state.variables.style_name()),
             Service::Now => Value::TimestampTz(self.session_state.block_time.get()),
@@ -133,6 +138,8 @@ impl Services<'_> {
             | Service::Snapshot
             | Service::SnapshotName
             | Service::TransactionId
+            | Service::AssignedId(_)
+            | Service::XidSnapshot(_)
             | Service::CheckIndex
             | Service::SequenceRow
             | Service::Sleep
@@ -254,7 +261,9 @@ impl Context<'_> {
             Service::SnapshotName => {
                 for_all(self.run.reader()?.export_snapshot().to_string().into())
             }
-            Service::TransactionId => for_all(bigint(self.txn().await.live()?.serial())),
+            Service::TransactionId | Service::AssignedId(_) | Service::XidSnapshot(_) => {
+                for_all(Box::pin(self.tell_of_xids(service)).await?)
+            }
             Service::Routine(call) => Box::pin(self.call_for_each(call, calls)).await,
             Service::SequenceRow => self.sequence_rows(&calls).await,
             Service::Statistics(it) => Box::pin(self.statistics(it, &calls)).await,
@@ -295,6 +304,24 @@ impl Context<'_> {
 
             _ => Err(unanswered().into()),
         }
+    }
+
+    async fn tell_of_xids(&self, service: Service) -> Result<Value, Failure> {
+        let txn = self.txn().await;
+        let (txn, registers) = (
+            txn.live()?,
+            self.session_state.cluster_version() >= base::ClusterVersion::V8,
+        );
+        Ok(match service {
+            Service::TransactionId => bigint(txn.xid(registers).await?),
+            Service::AssignedId(_) => txn.assigned_xid().map(bigint).into(),
+            _ => (self
+                .executor
+                .coordinator
+                .xid_snapshot(self.run.reader()?, txn.assigned_xid()))
+            .await?
+            .into(),
+        })
     }
 
     fn notify(&self, call: &Row) -> Result<Value, SqlError> {

@@ -1,0 +1,352 @@
+//! Transaction ids as SQL shows them, and which of them are open at a snapshot: `pg_current_xact_id` and
+//! `pg_current_snapshot`. An outbox is polled by these, so that a late commit is never passed over.
+//!
+//! Nothing else keeps a list of the running transactions. So one that asks for its id *registers* it: a
+//! side transaction inserts a row, and the transaction's own commit deletes that. The open ids at a
+//! snapshot are then the rows that the snapshot shows, by the same rules as for any other rows.
+//!
+//! ```text
+//! timestamps --->  registration commits ...... the id ...... the transaction commits
+//! ```
+//!
+//! An id is a timestamp, chosen a little ahead of the present. Three rules make every snapshot exact:
+//!
+//! 1. **An id is given out only if its registration committed at or before it.** So a snapshot shows the
+//!    registration of every id that is not above it.
+//! 2. **A transaction commits after its id.** So a snapshot shows no commit of an id that is above it.
+//! 3. **A transaction commits only by deleting its row.** So anybody may delete a row that seems
+//!    abandoned. At worst that fails a transaction, and its id has then truly ended.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Bound::Included;
+use std::sync::Arc;
+use std::time::Duration;
+
+use base::{Key, TableId, Timestamp};
+use bytes::Bytes;
+use futures_lite::future::or;
+use protocol::{Aim, Change, IfHeld, Lock, Mode, Written};
+use tokio::sync::oneshot;
+use types::{Direction, Expr, Output, Padding, Selected, Selection, Value, XidSnapshot, key, row};
+
+use crate::{Coordinator, Interruption, Order, OwnWrites, Reader, Scan, Transaction, TxnError};
+
+/// The least by which an id is ahead of its registration's start. It doubles each time that is too little.
+const MIN_LEAD: Duration = Duration::from_micros(500);
+const MAX_REGISTRATIONS: u32 = 10;
+/// A transaction that has lived this long takes a lock to show that it still lives, and checks that this often.
+const KEEP_EVERY: Duration = Duration::from_secs(1);
+/// An older id is removed, unless that lock is held.
+const ABANDONED_AFTER: Duration = Duration::from_secs(5);
+/// Begins every key, which puts them all in one slot. So a snapshot asks one shard.
+const PREFIX: &str = "xid";
+
+/// What one thread remembers.
+#[derive(Default)]
+pub struct Xids {
+    /// How long its registrations have lately taken.
+    usual_time: Cell<Duration>,
+    /// The latest snapshot that it has looked at, and the ids that were open then, in order.
+    latest: RefCell<(Timestamp, Vec<Record>)>,
+    is_reaping: Cell<bool>,
+}
+
+/// The row of one registration.
+#[derive(Clone, Copy)]
+struct Record {
+    xid: Timestamp,
+    /// The start of its side transaction. Two registrations may try for one id.
+    tag: Timestamp,
+}
+
+/// A transaction's id. Dropping this removes its row, unless its commit has.
+pub struct Xid {
+    value: Timestamp,
+    /// `None` below cluster version 8.
+    record: Option<Record>,
+    /// Is sent a word once the row has gone.
+    keeper: Cell<Option<oneshot::Sender<()>>>,
+}
+
+fn integer(timestamp: Timestamp) -> Value {
+    timestamp.0.cast_signed().into()
+}
+
+impl Record {
+    fn key(self) -> Key {
+        key::encode(
+            TableId::TRANSACTION_IDS,
+            &[PREFIX.into(), integer(self.xid)],
+        )
+    }
+
+    fn row(self) -> Bytes {
+        row::encode(&[integer(self.xid), integer(self.tag)])
+    }
+
+    fn of(row: &[Value]) -> Option<Self> {
+        let timestamp =
+            |place: usize| Some(Timestamp(row.get(place)?.as_integer()?.cast_unsigned()));
+        Some(Self {
+            xid: timestamp(0)?,
+            tag: timestamp(1)?,
+        })
+    }
+
+    fn removal(self) -> Vec<(Key, Change)> {
+        vec![(self.key(), Change::Remove(self.row()))]
+    }
+
+    /// On a key that has no row, since the owner's commit must not wait for it.
+    fn sign_of_life(self, if_held: IfHeld) -> Vec<(Key, Change)> {
+        let key = key::encode(
+            TableId::TRANSACTION_IDS,
+            &[PREFIX.into(), integer(self.xid), integer(self.tag)],
+        );
+        let (mode, aim) = (Mode::Update, Aim::Key);
+        vec![(key, Change::Lock(Lock { mode, aim, if_held }))]
+    }
+}
+
+impl Xid {
+    pub(crate) fn note_removed(&self) {
+        let _unless_the_thread_is_ending = self.keeper.take().map(|keeper| keeper.send(()));
+    }
+}
+
+impl Transaction {
+    /// Its id, which it is given at the first call. That lasts through any rollback to a savepoint.
+    /// Until the cluster `registers` ids, it is only a number that rises.
+    pub async fn xid(&self, registers: bool) -> Result<Timestamp, TxnError> {
+        if let Some(xid) = self.assigned_xid() {
+            return Ok(xid);
+        }
+        let xid = match registers {
+            true => Coordinator(self.shared.clone()).register().await?,
+            false => Xid {
+                value: self.serial(),
+                record: None,
+                keeper: Cell::default(),
+            },
+        };
+        Ok(self.xid.get_or_init(|| Box::new(xid)).value)
+    }
+
+    pub fn assigned_xid(&self) -> Option<Timestamp> {
+        Some(self.xid.get()?.value)
+    }
+
+    /// Readies it to commit, by rules 2 and 3. If it has changed nothing, a side transaction deletes its
+    /// row, so that it still cannot fail as a writer can.
+    pub(crate) async fn retire_xid(&mut self) -> Result<(), TxnError> {
+        let Some(record) = self.xid.get().and_then(|it| it.record) else {
+            return Ok(());
+        };
+        let (coordinator, oracle) = (Coordinator(self.shared.clone()), &self.shared.oracle);
+        loop {
+            let now = self
+                .shared
+                .while_holding_locks(oracle.now())
+                .await?
+                .timestamp;
+            match record.xid.0.checked_sub(now.0) {
+                Some(nanoseconds) => {
+                    self.shared
+                        .host
+                        .sleep(Duration::from_nanos(nanoseconds))
+                        .await
+                }
+                None => break,
+            }
+        }
+        if !self.has_changed_rows {
+            if coordinator.remove(record).await.is_ok() {
+                self.xid.get().inspect(|it| it.note_removed());
+            }
+            return Ok(());
+        }
+        // Its change log goes beside its own rows, and not to the one shard of the ids.
+        let slot = self.log.slot;
+        let written = self.write(record.removal()).await?;
+        self.log.slot = slot;
+        match written[..] {
+            [Written::Mutated] => Ok(()),
+            _ => Err(TxnError::Interrupted(Interruption::LocksLost)),
+        }
+    }
+}
+
+impl Coordinator {
+    async fn register(&self) -> Result<Xid, TxnError> {
+        let (host, usual_time) = (&self.0.host, &self.0.xids.usual_time);
+        let mut lead = MIN_LEAD.max(2 * usual_time.get());
+        for _ in 0..MAX_REGISTRATIONS {
+            let mut txn = self.begin_beside_locks().await?;
+            let (began, tag) = (host.now(), txn.snapshot());
+            let (record, (keeper, ended)) = (
+                Record {
+                    xid: tag + lead,
+                    tag,
+                },
+                oneshot::channel(),
+            );
+            host.spawn(self.clone().keep(record, ended));
+            let insertion = async {
+                txn.write(vec![(record.key(), Change::Insert(record.row()))])
+                    .await?;
+                txn.commit().await
+            };
+            let outcome = insertion.await;
+            // One slow registration must not make the next commits wait for their ids.
+            let took = (host.now() - began).min(4 * lead);
+            usual_time.update(|usual| {
+                if usual.is_zero() {
+                    took
+                } else {
+                    (7 * usual + took) / 8
+                }
+            });
+            match outcome {
+                Ok(Some(commit)) if commit <= record.xid => {
+                    return Ok(Xid {
+                        value: record.xid,
+                        record: Some(record),
+                        keeper: Some(keeper).into(),
+                    });
+                }
+                Ok(_)
+                | Err(TxnError::Duplicate(_) | TxnError::Conflict(_) | TxnError::OutcomeUnknown) => {
+                    lead = 2 * lead.max(took);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Err(TxnError::Interrupted(Interruption::ShardUnavailable))
+    }
+
+    /// Shows that an id's transaction lives until that has `ended`, and then sees to it that its row goes.
+    async fn keep(self, record: Record, ended: oneshot::Receiver<()>) {
+        let host = &self.0.host;
+        let hold = async || -> Result<(), TxnError> {
+            let mut txn = self.begin().await?;
+            txn.write(record.sign_of_life(IfHeld::Wait)).await?;
+            loop {
+                host.sleep(KEEP_EVERY).await;
+                txn.confirm_locks().await?;
+            }
+        };
+        let live = async {
+            host.sleep(KEEP_EVERY).await;
+            loop {
+                let _lost_with_a_leader = hold().await;
+                host.sleep(KEEP_EVERY / 10).await;
+            }
+        };
+        if or(ended, live).await.is_err() {
+            let _or_a_reader_will = self.remove(record).await;
+        }
+    }
+
+    async fn remove(&self, record: Record) -> Result<(), TxnError> {
+        let mut txn = self.begin_beside_locks().await?;
+        txn.write(record.removal()).await?;
+        txn.commit().await.map(drop)
+    }
+
+    /// Which ids have ended as of `reader`'s snapshot, which is then fixed. As in PostgreSQL, the
+    /// reader's `own` id counts for the least that is open, but is not listed.
+    pub async fn xid_snapshot(
+        &self,
+        reader: &Reader,
+        own: Option<Timestamp>,
+    ) -> Result<XidSnapshot, TxnError> {
+        let snapshot = reader.export_snapshot();
+        let open = self.open_at(snapshot, reader.clone().detached()).await?;
+        let number = |xid: Timestamp| xid.0.cast_signed();
+        let others = open.iter().filter(|it| Some(it.xid) != own);
+        Ok(XidSnapshot {
+            xmin: open
+                .first()
+                .map_or(number(snapshot) + 1, |it| number(it.xid)),
+            xmax: number(snapshot) + 1,
+            open: others.map(|it| number(it.xid)).collect(),
+        })
+    }
+
+    async fn open_at(&self, snapshot: Timestamp, reader: Reader) -> Result<Vec<Record>, TxnError> {
+        let xids = &self.0.xids;
+        // The deleted rows of ended transactions are kept for minutes, so the scan starts past them.
+        let floor = match &*xids.latest.borrow() {
+            (latest, open) if *latest == snapshot => return Ok(open.clone()),
+            (latest, open) if *latest < snapshot => open.first().map_or(*latest, |it| it.xid),
+            _ => Timestamp::ZERO,
+        };
+        let (mut pages, mut open) = (reader.scan(records_between(floor, snapshot)), Vec::new());
+        while let Some(Selected::Rows(rows)) = pages.next().await? {
+            open.extend(rows.iter().filter_map(|row| Record::of(row)));
+        }
+        open.sort_by_key(|it| it.xid);
+        if xids.latest.borrow().0 < snapshot {
+            xids.latest.replace((snapshot, open.clone()));
+        }
+        let old = Vec::from_iter(
+            open.iter()
+                .copied()
+                .filter(|it| it.xid + ABANDONED_AFTER < snapshot),
+        );
+        if !old.is_empty() && !xids.is_reaping.replace(true) {
+            self.0.host.spawn(self.clone().reap(old));
+        }
+        Ok(open)
+    }
+
+    /// Removes the rows of those of these transactions that show no sign of life, as after a coordinator's death.
+    async fn reap(self, old: Vec<Record>) {
+        let reap = async {
+            let mut txn = self.begin().await?;
+            let locks = old.iter().flat_map(|it| it.sign_of_life(IfHeld::Skip));
+            let answers = txn.write(locks.collect()).await?;
+            let dead = old
+                .iter()
+                .zip(answers)
+                .filter(|(_, answer)| *answer != Written::Skipped);
+            let removals = Vec::from_iter(dead.flat_map(|(record, _)| record.removal()));
+            if !removals.is_empty() {
+                txn.write(removals).await?;
+            }
+            txn.commit().await
+        };
+        let _a_later_reader_tries_again = reap.await;
+        self.0.host.sleep(KEEP_EVERY).await;
+        self.0.xids.is_reaping.set(false);
+    }
+}
+
+fn records_between(least: Timestamp, most: Timestamp) -> Scan {
+    let (prefix, [least, most]) = (Value::from(PREFIX), [least, most].map(integer));
+    let output = Output::Rows {
+        columns: (0..2).map(Expr::Column).collect(),
+        order: Vec::new(),
+        limit: None,
+    };
+    Scan {
+        slot: Some(key::slot(&prefix)),
+        span: key::span(
+            TableId::TRANSACTION_IDS,
+            &[prefix],
+            Included(&least),
+            Included(&most),
+        ),
+        selection: Arc::new(Selection {
+            joins: Vec::new(),
+            packing: None,
+            padding: Padding::default(),
+            filter: None,
+            output,
+        }),
+        parameters: Arc::default(),
+        order: Order::Any,
+        direction: Direction::Ascending,
+        own_writes: OwnWrites::Ignored,
+    }
+}

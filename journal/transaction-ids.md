@@ -1,0 +1,23 @@
+# Which transactions are open
+
+The usual safe poll of an outbox takes the rows whose `pg_current_xact_id()` is below `pg_snapshot_xmin(pg_current_snapshot())`. In 0.4.1 an id was the transaction's start timestamp, and nothing knew which had ended, so the second function was refused.
+A wrong `xmin` loses messages in silence, so the answer had to hold through dead coordinators and changes of leader. The options were judged on paper, and only the last was built.
+
+| option | why not |
+|---|---|
+| garbage collection's watermark, below which nothing will ever commit | It is true, and free. But it trails by up to 20 s, and by any long reader. |
+| ask every coordinator for its oldest id | A silent coordinator's transaction may still commit, so one dead coordinator stops every outbox. A new one may not be in the asker's map. |
+| a lock for each id, which the poller lists | `ROLLBACK TO` releases the lock while the id lives on. The listing is not under the leader's lease. And a transaction that commits between the poller's snapshot and its listing is in neither. |
+| a row for each id, with the id being that row's commit timestamp | Safe, but the row cannot hold its own timestamp. Only a lower bound of each open id is known, so `pg_visible_in_snapshot` would call visible rows invisible. |
+| **a row for each id, with the id chosen a little ahead** | The registration must commit before its id, and the transaction after it. Every snapshot is then exact, by ordinary MVCC, and no protocol changes. |
+
+The first guess at the id was the transaction's start, as before. That fails at once: a poller can pass the start before the transaction has asked for its id.
+
+## What it costs
+
+A transaction that asks for its id makes a side commit first, and its own commit reaches one more shard and waits for a timestamp. Others pay nothing.
+All the rows are in one slot, so that a poll asks one shard. That shard bounds how many such transactions the cluster can make. Spreading them over a few slots would lift the bound, and was not needed to make outboxes work.
+
+Registering only in databases that poll would have spared those who call `txid_current()` for an audit trail. It needs a setting that is safe only if it is made before any writer starts, which is the kind of rule that gets broken.
+
+Each ended id leaves a deleted row for the retention period. A thread remembers its last `xmin`, and scans only from there.

@@ -1,0 +1,170 @@
+//! Polling an outbox by `pg_current_snapshot()` passes over no commit, however late that comes.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures_lite::future::zip;
+use futures_util::future::join_all;
+use sim::Cluster;
+
+use crate::pair::{run, tell};
+
+const SCHEMA: &str =
+    "CREATE TABLE outbox (id int PRIMARY KEY, writer xid8 NOT NULL DEFAULT pg_current_xact_id())";
+const POLL: &str = "SELECT id FROM outbox WHERE writer < pg_snapshot_xmin(pg_current_snapshot()) ORDER BY writer, id";
+
+#[test]
+fn an_open_transaction_holds_the_poll_back_at_every_level_until_it_ends() {
+    for level in [
+        "",
+        "ISOLATION LEVEL READ COMMITTED",
+        "ISOLATION LEVEL REPEATABLE READ",
+        "ISOLATION LEVEL SERIALIZABLE",
+    ] {
+        tell(SCHEMA, async |pair| {
+            pair.first(&format!(
+                "RESET default_transaction_isolation; BEGIN {level}"
+            ))
+            .await;
+            // Its id outlives the savepoint under which it was given.
+            pair.first("SAVEPOINT early").await;
+            let xid = pair.first("SELECT pg_current_xact_id()").await;
+            pair.first("ROLLBACK TO early").await;
+            pair.second("INSERT INTO outbox VALUES (2)").await;
+            for _ in 0..8 {
+                assert_eq!(pair.second(POLL).await, "SELECT 0");
+                pair.cluster.host().sleep(Duration::from_secs(4)).await;
+            }
+            assert_eq!(
+                pair.second("SELECT pg_snapshot_xip(pg_current_snapshot())")
+                    .await,
+                xid
+            );
+            assert_eq!(
+                pair.first("INSERT INTO outbox VALUES (1) RETURNING writer")
+                    .await,
+                xid
+            );
+            assert_eq!(pair.first("COMMIT").await, "COMMIT", "{level}");
+            assert_eq!(pair.second(POLL).await, "1 2");
+
+            pair.first("BEGIN; INSERT INTO outbox VALUES (3)").await;
+            pair.second("INSERT INTO outbox VALUES (4)").await;
+            pair.first("ROLLBACK").await;
+            pair.cluster.host().sleep(Duration::from_millis(200)).await;
+            assert_eq!(pair.second(POLL).await, "1 2 4");
+        });
+    }
+}
+
+/// The first client's coordinator is cut off, and so seems dead. The poll then passes its id, so it must not commit.
+#[test]
+fn a_transaction_whose_id_was_given_up_for_dead_cannot_commit() {
+    tell(SCHEMA, async |pair| {
+        pair.first("BEGIN; SELECT pg_current_xact_id()").await;
+        pair.second("INSERT INTO outbox VALUES (2)").await;
+        pair.cluster.isolate(&pair.cluster.coordinators[0]);
+        for _ in 0..20 {
+            pair.cluster.host().sleep(Duration::from_secs(1)).await;
+            pair.second(POLL).await;
+        }
+        assert_eq!(pair.second(POLL).await, "2");
+        pair.cluster.heal();
+        pair.cluster.host().sleep(Duration::from_secs(5)).await;
+        assert_eq!(
+            pair.first("INSERT INTO outbox VALUES (1)").await,
+            "INSERT 0 1"
+        );
+        assert_eq!(pair.first("COMMIT").await, "40001");
+        assert_eq!(pair.second(POLL).await, "2");
+    });
+}
+
+/// Inserts a row for each of `ids`, in transactions of uneven lengths. Any may fail.
+async fn write(cluster: &Cluster, ids: impl Iterator<Item = u64>) {
+    let host = cluster.host();
+    for id in ids {
+        host.sleep(host.jitter(Duration::from_millis(40))).await;
+        let Ok(mut client) = cluster.connect(0).await else {
+            continue;
+        };
+        if client
+            .execute(&format!("BEGIN; INSERT INTO outbox VALUES ({id})"))
+            .await
+            .is_ok()
+        {
+            host.sleep(Duration::from_millis(id % 3 * (host.random() % 60)))
+                .await;
+            drop(
+                client
+                    .execute(if id % 7 == 0 { "ROLLBACK" } else { "COMMIT" })
+                    .await,
+            );
+        }
+    }
+}
+
+/// Each poll takes the rows that had not ended in the last poll's snapshot, as PgQ does, and checks
+/// that its own snapshot accounts for all of them. The writers' coordinator and a data node are killed.
+#[test]
+fn a_consumer_gets_each_committed_row_once_while_nodes_die() {
+    tell(SCHEMA, async |pair| {
+        let (cluster, host, is_done) = (pair.cluster, pair.cluster.host(), Cell::new(false));
+        let faults = async {
+            for victim in [
+                &cluster.coordinators[0],
+                &cluster.data_nodes[0],
+                &cluster.coordinators[0],
+            ] {
+                host.sleep(Duration::from_millis(900)).await;
+                victim.crash();
+                victim.start();
+            }
+        };
+        let work = async {
+            zip(
+                join_all((0..6).map(|it| write(cluster, it * 100..it * 100 + 80))),
+                faults,
+            )
+            .await;
+            host.sleep(Duration::from_secs(20)).await;
+            is_done.set(true);
+        };
+        let (mut consumer, mut taken) = (cluster.connect(1).await.unwrap(), BTreeSet::new());
+        let poll = async {
+            let mut last = "1:1:".to_owned();
+            while !is_done.get() {
+                host.sleep(Duration::from_millis(15)).await;
+                let batch = format!(
+                    "SELECT pg_current_snapshot(), string_agg(id::text, ','), bool_and(pg_visible_in_snapshot(writer, pg_current_snapshot())) \
+                     FROM outbox WHERE NOT pg_visible_in_snapshot(writer, '{last}')"
+                );
+                if let [snapshot, ids, have_ended] =
+                    Vec::from_iter(run(&mut consumer, &batch).await.split(' '))[..]
+                {
+                    assert_ne!(
+                        have_ended, "f",
+                        "{snapshot} shows the rows of an open transaction"
+                    );
+                    for id in ids.split(',').filter(|it| *it != "null") {
+                        assert!(taken.insert(id.parse::<u64>().unwrap()), "{id} came twice");
+                    }
+                    last = snapshot.to_owned();
+                }
+            }
+        };
+        zip(work, poll).await;
+        assert!(taken.len() > 100, "{taken:?}");
+        let taken = Vec::from_iter(taken.iter().map(ToString::to_string)).join(" ");
+        assert_eq!(
+            pair.second("SELECT id FROM outbox ORDER BY id").await,
+            taken
+        );
+        assert_eq!(
+            pair.second("SELECT pg_snapshot_xip(pg_current_snapshot())")
+                .await,
+            "SELECT 0"
+        );
+    });
+}

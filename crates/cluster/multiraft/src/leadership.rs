@@ -14,6 +14,8 @@ use crate::message::{Position, push_bytes};
 
 /// A buffer that a longer command has grown is not kept.
 const MAX_SCRATCH_BYTES: usize = 16 << 10;
+/// In a wide cluster, commands that nobody waits for share an entry for this many rounds. See journal/fleet-race.md.
+const LAZY_ROUNDS: u32 = 3;
 
 /// The leadership ended first. A proposal may or may not commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -235,7 +237,8 @@ impl Leadership {
             previous_term,
             host: context.host.clone(),
             agenda: context.agenda.clone(),
-            lazy_delay: context.settings.lazy_delay,
+            lazy_delay: (context.settings.lazy_delay)
+                .max(context.links.round().unwrap_or_default() * LAZY_ROUNDS),
             max_entry_bytes: context.settings.max_entry_bytes,
             max_command_bytes: context.host.limits().command_bytes(),
             drafts: RefCell::default(),

@@ -25,6 +25,11 @@ impl Lag {
         }
     }
 
+    /// This node's mean, and its neighbours'.
+    pub fn means(&self) -> (Duration, Duration) {
+        (self.own, self.usual)
+    }
+
     /// Whether this node's mean is clearly over `ratio` times the usual one.
     pub fn exceeds(&self, ratio: f64) -> bool {
         self.own > self.usual.mul_f64(ratio) + MARGIN

@@ -56,6 +56,8 @@ pub struct Verdict {
     /// For how long the node has been quick. While it is well, for how long it has been that.
     quick_for: Duration,
     is_slow: bool,
+    /// Its mean delay and its neighbours' when it last fell ill, in a wide cluster.
+    means: Option<(Duration, Duration)>,
     /// The wait that its last spell of slowness earned, until that is forgiven.
     probation: Option<Duration>,
 }
@@ -104,9 +106,21 @@ impl Verdict {
 
     pub fn sickness(&self) -> Option<Sickness> {
         self.is_slow.then(|| match self.quick_for.is_zero() {
-            true => Sickness::Slow(self.delays(), self.usual),
+            true => self.evidence(),
             false => Sickness::Recovering,
         })
+    }
+
+    /// A straggler's medians are ordinary, so it shows the means that condemned it.
+    fn evidence(&self) -> Sickness {
+        let (delays @ Delays { sync, .. }, usual) = (self.delays(), self.usual);
+        match self.means.filter(|(own, _)| *own > delays.total()) {
+            Some((own, usual)) => {
+                let round_trip = own - sync;
+                Sickness::Slow(Delays { round_trip, sync }, usual)
+            }
+            None => Sickness::Slow(delays, usual),
+        }
     }
 
     fn suspect(&mut self, step: Duration, has_sick_neighbour: bool) {
@@ -123,6 +137,7 @@ impl Verdict {
         if self.suspicion >= SUSTAINED {
             let doubled = self.probation.map(|last| LAST_PROBATION.min(last * 2));
             self.probation = doubled.or(Some(FIRST_PROBATION));
+            self.means = self.lag.as_ref().map(Lag::means);
             self.change_to(true);
         }
     }
@@ -235,6 +250,19 @@ mod tests {
         assert!(!is_ever_slow(false, &straggler, 4));
         assert!(!is_ever_slow(true, &straggler, 12));
         assert!(!is_ever_slow(true, &stalled, 4));
+    }
+
+    #[test]
+    fn a_straggler_shows_delays_that_are_worse_than_its_neighbours() {
+        let mut verdict = Verdict::default();
+        verdict.set_wide(true);
+        for ms in [4, 4, 4, 30, 30].repeat(50) {
+            verdict.observe(sample(ms), STEP, &[well(4)]);
+        }
+        let Some(Sickness::Slow(delays, usual)) = verdict.sickness() else {
+            panic!("it is not slow");
+        };
+        assert!(delays.total() > 2 * usual, "{delays:?} beside {usual:?}");
     }
 
     #[test]

@@ -9,3 +9,68 @@
 3. **Does polling help or harm a coordinator** whose host takes part of its time? Does the hosts' congestion control matter?
 4. **What would votes cost and gain?** Each data node sends the primary a dummy message in every round.
 5. **How much slower than its standbys does a sound primary look?** That says whether a starved one can be told to give up its lead.
+
+## The method
+
+One cluster on 2027-01-10: 64 data machines of 2 cores, 8 coordinators of 8, 3 oracles of **4**, and 8 load machines of 4, with 40 million accounts and TLS. The build is the commit
+"Race rounds, carried commits, polling and dummy votes on many machines, with knobs", an ancestor whose changes were left out. It has no LTO.
+
+`idempotent` ran at 150,000 a second from 12,288 pooled connections, with every load machine using every coordinator. A knob changed every 10 s, and the list was gone through twice.
+The hosts' congestion control was BBR for those 380 s. A second run of 180 s, after every node had been killed and restarted, used CUBIC.
+
+**These machines were worse than the last.** In most spans the worst coordinator lost two to four of its eight cores to its host, and an oracle up to half of its time. Beside the second run, a bare round trip took 17 ms, and 72 at p99.
+So a backlog often set the whole transfer's figures, and the steps' times say more. Every audit was exact, and the books held exactly the 83,791,146 postings that had been acknowledged.
+
+## The race
+
+Each pair is a p50 and a p99 in ms, and a semicolon divides the two passes. The first rows had several spans, and give their range.
+
+| | all promises | the decision | whole transfer, in the spans with no backlog |
+|---|---|---|---|
+| logged | 25 to 33, 65 to 161 | 12 to 26, 39 to 100 | 53, 252; 55, 512 |
+| carried | 15 to 20, 41 to 111 | 17 to 41, 46 to 109 | 51, 233; **43, 104** |
+| carried, with rounds of 8 ms and not 12 | 16, 70; 17, 88 | 26, 90; 41, 130 | |
+| 6 ms | 16, 80; 16, 74 | 26, 100; 32, 97 | |
+| 4 ms | 20, 101; 16, 116 | 31, 118; 37, 116 | |
+| carried, and logged 40 ms later and not 5 | 17, 79; 16, 70 | 17, 84; 27, 84 | |
+| that, with rounds of 6 ms | 14, 70; 15, 107 | 17, 82; 36, 106 | 44, 205 |
+| carried, and nobody polls | 17, 75; 17, 129 | 14, 72; 28, 85 | 44, 191 |
+| the commit queue always polls | 16, 82; 15, 62 | 17, 94; 19, 43 | 45, 241; 44, 313 |
+| all of a coordinator's threads always poll | 17, 75; 15, 44 | 19, 80; 19, 52 | 50, 196; 46, 111 |
+| batches to the oracle 1.5 ms apart, not 3 | 18, 80; 17, 90 | 27, 132; 14, 41 | 44, 139 |
+| 6 ms apart | 20, 86; 16, 56 | 28, 98; 18, 49 | 46, 137 |
+| two entries in flight in the oracle's log, not four | 19, 75; 16, 59 | 46, 139; 28, 77 | 60, 205 |
+| logged, with rounds of 6 ms | 32, 119; 49, 390 | 27, 121; 13, 50 | |
+| logged, with dummy votes | 33, 114; 38, 389 | 19, 85; 17, 76 | |
+| CUBIC: logged | 36 to 39, 165 to 244 | 18 to 24, 58 to 99 | |
+| CUBIC: carried | 18 to 21, 66 to 284 | 28 to 41, 69 to 104 | |
+
+## The answers
+
+1. **Carrying takes 10 to 17 ms from the promises, and gives 5 to 15 back at the decision**, even with oracles of 4 cores. All rows then pass through one machine, so its slow spells hit every transfer harder.
+   It is no worse, and in the calmest spans about 10 ms better. It does not bring 50 ms within reach.
+2. **Shorter rounds gain at most 2 ms**, and cost the coordinators up to a quarter more segments. They stay as they are. **A longer wait before logging pays:** a data machine's CPU fell from 0.98 to 0.87 cores, and its segments by a sixth,
+   in every span that tried it. So a wide cluster now waits for three rounds.
+3. **Polling changed nothing that shows**, though polling always takes three more cores. Nor did the congestion control, as far as two runs in such different weather can say.
+4. **Votes were priced, and not built.** 5,300 dummy votes a second, each with a reply, cost the primary 0.1 to 0.3 of a core, and did not slow a decision. One's round trip took 3.5 to 6.3 ms, and 24 to 38 at p99.
+   A vote would replace a coordinator's round trip and its wait for a batch by half of that: by arithmetic, 5 ms of the median and 10 to 20 of the p99 on sound machines. That is at the edge of what would justify them, and no span here was calm enough to measure it.
+   From a p99 of 104 ms they cannot reach 50 either.
+5. **A starved primary cannot be told from a busy one.** A sound primary's mean delay was 1.5 times its quicker standby's when commits were logged, and 2 to 3 times when they were carried. A starved one's was 2 to 5 times.
+   With the data nodes' rule switched on, an oracle found itself slow within seconds. So the rule stays off for oracles.
+
+## Bare acknowledgements cannot be removed
+
+A coordinator sent 41,000 packets a second, where its clients need 18,750 and its shards and oracles about 6,000. The rest acknowledge requests whose replies took over 40 ms.
+Linux delays an acknowledgement for 40 ms or the connection's round trip, whichever is longer, and its socket options can only shorten that. So they go only when the median is well under 40 ms.
+
+## A slow coordinator
+
+Only a load balancer can move its clients, so [readiness](../docs/operating/monitor.md#readiness) now fails on it. Three designs were weighed.
+
+| option | verdict |
+|---|---|
+| The data nodes' own rule: a round trip to the nearest neighbour | With two coordinators both see the same slow round trip, so neither is to blame. It also misses a client thread that is behind |
+| The latency of its clients' transactions | A coordinator that serves reports would always be slow |
+| **The time to hear from each thread and fetch a timestamp**, judged by the data nodes' verdict | Chosen. It is the same work everywhere in a region. It runs only while somebody asks about readiness, so an idle cluster sends nothing more |
+
+It was not asked in these runs, since the load generator has no balancer. Its stories, and HAProxy's check with a coordinator that runs for a tenth of the time, are its only trials.

@@ -77,8 +77,17 @@ async fn run(clients: &mut [Client], form: impl Form, rounds: std::ops::Range<i6
 
 /// All that a run of so many rounds costs, with its setting up. It is then `idle` for a while.
 /// The figures are allocations, bytes of log, frames, and the bytes that were allocated.
-fn totals((form, commits): (impl Form, Commits), rounds: i64, idle: Duration) -> [f64; 4] {
-    let (sim, counts) = (Sim::new(0), Cell::default());
+fn totals(load: (impl Form, Commits), rounds: i64, idle: Duration) -> [f64; 4] {
+    totals_by_seed(0, load, rounds, idle)
+}
+
+fn totals_by_seed(
+    seed: u64,
+    (form, commits): (impl Form, Commits),
+    rounds: i64,
+    idle: Duration,
+) -> [f64; 4] {
+    let (sim, counts) = (Sim::new(seed), Cell::default());
     let story = async {
         let mut layout = Layout {
             shards: 6,
@@ -276,12 +285,23 @@ fn a_further_lock_by_key_at_read_committed() {
     );
 }
 
+/// The count of allocations moves by a fifth either way with the seed.
 #[test]
 fn an_idle_second() {
+    const SEEDS: u64 = 6;
     let form = |id| vec![transfer(id, (CREDIT, 5000 + id))];
-    let [before, after] =
-        [2, 12].map(|seconds| totals((form, Commits::Logged), 0, Duration::from_secs(seconds)));
-    let upkeep = [0, 1, 2].map(|it| (after[it] - before[it]) / 10.0);
+    let mut upkeep = [0.0; 3];
+    for seed in 0..SEEDS {
+        let [before, after] = [2, 12].map(|seconds| {
+            totals_by_seed(
+                seed,
+                (form, Commits::Logged),
+                0,
+                Duration::from_secs(seconds),
+            )
+        });
+        (0..3).for_each(|it| upkeep[it] += (after[it] - before[it]) / 10.0 / SEEDS as f64);
+    }
     println!("upkeep: {upkeep:?}");
     assert!((0..3).all(|it| upkeep[it] <= MAX_UPKEEP[it]), "{upkeep:?}");
 }

@@ -55,6 +55,7 @@ impl Values {
             modes: _,
             audited: _,
             logs_literals: _,
+            replication_role: _,
         } = self;
         (texts, always_audited) == (&other.texts, &other.always_audited)
             && (*actor, *are_superusers) == (other.actor, other.are_superusers)

@@ -16,6 +16,15 @@ The first guess at the id was the transaction's start, as before. That fails at 
 ## What it costs
 
 A transaction that asks for its id makes a side commit first, and its own commit reaches one more shard and waits for a timestamp. Others pay nothing.
+Three runs of `BEGIN; INSERT; COMMIT`, in turn with and without the id, on a debug build and a machine with a load of about 60:
+
+| clients | without, ms | with, ms |
+|---|---|---|
+| 1 | 8.4, 9.5, 9.6 | 24.4, 26.8, 26.4 |
+| 16 | 14.0, 15.0, 15.6 | 39.3, 37.2, 43.0 |
+
+So such a transaction takes about 2.7 times as long: its own work, the registration, and the wait for its id, which leads by twice a registration's usual time. A longer transaction hides that wait. A blind commit would make the registration cheaper, and was not tried.
+
 All the rows are in one slot, so that a poll asks one shard. That shard bounds how many such transactions the cluster can make. Spreading them over a few slots would lift the bound, and was not needed to make outboxes work.
 
 Registering only in databases that poll would have spared those who call `txid_current()` for an audit trail. It needs a setting that is safe only if it is made before any writer starts, which is the kind of rule that gets broken.

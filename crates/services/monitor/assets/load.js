@@ -45,7 +45,7 @@ export function showLoad(load) {
   const sessions = Object.values(load.sessions).reduce((sum, count) => sum + count, 0);
   show(
     "figures",
-    figure("Commits a second, reads included", now && number(now.commits), now && `${percent(now.fast, now.commits)} are writes on the fast path`),
+    figure("Commits a second", now && number(now.commits), now && `reads included; ${percent(now.fast, now.commits)} fast path`),
     figure("Latency, p99", now?.commits ? span(now.p99) : undefined, now?.commits ? `median ${span(now.p50)}, reads included` : undefined),
     figure("Errors a second", now && number(now.errors), code ? `mostly ${ERRORS[code] ?? code}` : "seen by clients"),
     figure("Retries a second", now && number(now.retries), "unseen by clients"),

@@ -171,6 +171,7 @@ impl Transaction {
         self.log.slot = slot;
         match written[..] {
             [Written::Mutated] => Ok(()),
+            _ if base::planted!("commit-after-the-id-was-given-up") => Ok(()),
             _ => Err(TxnError::Interrupted(Interruption::LocksLost)),
         }
     }
@@ -207,7 +208,9 @@ impl Coordinator {
                 }
             });
             match outcome {
-                Ok(Some(commit)) if commit <= record.xid => {
+                Ok(Some(commit))
+                    if commit <= record.xid || base::planted!("give-out-an-id-that-has-passed") =>
+                {
                     return Ok(Xid {
                         value: record.xid,
                         record: Some(record),

@@ -8,7 +8,7 @@ use futures_lite::future::zip;
 use futures_util::future::join_all;
 use sim::Cluster;
 
-use crate::pair::{run, tell};
+use crate::pair::{run, tell, tell_catching, tell_with};
 
 const SCHEMA: &str =
     "CREATE TABLE outbox (id int PRIMARY KEY, writer xid8 NOT NULL DEFAULT pg_current_xact_id())";
@@ -61,7 +61,7 @@ fn an_open_transaction_holds_the_poll_back_at_every_level_until_it_ends() {
 /// The first client's coordinator is cut off, and so seems dead. The poll then passes its id, so it must not commit.
 #[test]
 fn a_transaction_whose_id_was_given_up_for_dead_cannot_commit() {
-    tell(SCHEMA, async |pair| {
+    tell_catching("commit-after-the-id-was-given-up", SCHEMA, async |pair| {
         pair.first("BEGIN; SELECT pg_current_xact_id()").await;
         pair.second("INSERT INTO outbox VALUES (2)").await;
         pair.cluster.isolate(&pair.cluster.coordinators[0]);
@@ -165,6 +165,83 @@ fn a_consumer_gets_each_committed_row_once_while_nodes_die() {
             pair.second("SELECT pg_snapshot_xip(pg_current_snapshot())")
                 .await,
             "SELECT 0"
+        );
+    });
+}
+
+/// A thread's first registration allows too little time, so the poller's snapshots pass its id before it shows.
+#[test]
+fn no_id_is_given_out_that_a_snapshot_has_already_called_ended() {
+    tell_catching("give-out-an-id-that-has-passed", SCHEMA, async |pair| {
+        let (mut writer, is_done) = (pair.cluster.connect(0).await.unwrap(), Cell::new(false));
+        let write = async {
+            let xid = run(&mut writer, "BEGIN; SELECT pg_current_xact_id()").await;
+            is_done.set(true);
+            xid.parse::<u64>().unwrap()
+        };
+        let poll = async |start: u64| {
+            let (mut poller, mut highest) = (pair.cluster.connect(1).await.unwrap(), 0);
+            pair.cluster
+                .host()
+                .sleep(Duration::from_micros(100 * start))
+                .await;
+            while !is_done.get() {
+                highest = run(
+                    &mut poller,
+                    "SELECT pg_snapshot_xmin(pg_current_snapshot())",
+                )
+                .await
+                .parse()
+                .unwrap();
+            }
+            highest
+        };
+        let late = async {
+            pair.cluster.host().sleep(Duration::from_millis(100)).await;
+            write.await
+        };
+        let (xid, horizons) = zip(late, join_all((0..16).map(poll))).await;
+        assert!(
+            horizons.iter().all(|horizon: &u64| *horizon <= xid),
+            "{xid}, {horizons:?}"
+        );
+    });
+}
+
+#[test]
+fn before_the_upgrade_is_finalized_an_id_is_only_a_number_and_there_are_no_snapshots() {
+    let mut settings = node::Settings::default();
+    settings.placement.versions = base::VersionRange::new(7, 7);
+    tell_with(settings, SCHEMA, async |pair| {
+        assert_eq!(
+            pair.first("INSERT INTO outbox VALUES (1), (2)").await,
+            "INSERT 0 2"
+        );
+        assert_eq!(
+            pair.second("SELECT count(DISTINCT writer) FROM outbox")
+                .await,
+            "1"
+        );
+        for statement in [
+            POLL,
+            "CREATE TABLE seen (at pg_snapshot)",
+            "ALTER ROLE ALL SET log_statement = 'ddl'",
+        ] {
+            assert_eq!(pair.second(statement).await, "0A000", "{statement}");
+        }
+        assert_eq!(
+            pair.first("CREATE INDEX ON outbox (writer)").await,
+            "CREATE INDEX"
+        );
+        assert_eq!(
+            pair.first("REINDEX TABLE CONCURRENTLY outbox").await,
+            "REINDEX"
+        );
+        let stored = pair.cluster.versions();
+        assert!(
+            stored
+                .into_iter()
+                .all(|(key, _)| key.table() != base::TableId::TRANSACTION_IDS)
         );
     });
 }

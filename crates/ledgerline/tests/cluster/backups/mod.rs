@@ -216,6 +216,53 @@ async fn a_follower_goes_on_after_its_own_death_and_a_nodes() {
     assert_books_agree(&new).await;
 }
 
+/// Neither the rows that register ids nor the twins of indexes may show in a feed, a backup or a dump.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outbox_that_is_reindexed_concurrently_is_whole_in_its_feed_its_backup_and_its_dump() {
+    let (folder, old) = (TempDir::new().unwrap(), TestCluster::start().await);
+    let place = folder.path().display().to_string();
+    ask(
+        &old,
+        "CREATE TABLE outbox (id int PRIMARY KEY, writer xid8 UNIQUE DEFAULT pg_current_xact_id(), seen pg_snapshot DEFAULT pg_current_snapshot())",
+    );
+    ask(
+        &old,
+        "SELECT pg_create_logical_replication_slot('feed', 'test_decoding')",
+    );
+    let open = old.connect(1).await;
+    open.batch_execute("BEGIN; SELECT pg_current_xact_id()")
+        .await
+        .unwrap();
+    let follower = Follower::start(
+        old.with_environment(BINARY)
+            .args(["backup", "--to", &place]),
+    );
+    for statement in [
+        "INSERT INTO outbox VALUES (1)",
+        "REINDEX TABLE CONCURRENTLY outbox",
+        "INSERT INTO outbox VALUES (2)",
+    ] {
+        ask(&old, statement);
+    }
+    let changes = "SELECT substring(data FOR 42) FROM pg_logical_slot_get_changes('feed', NULL, NULL) WHERE data LIKE 'table%'";
+    assert_eq!(
+        ask(&old, changes),
+        "table public.outbox: INSERT: id[integer]:1\ntable public.outbox: INSERT: id[integer]:2\n"
+    );
+    await_coverage(&ask(&old, "SELECT ledgerline.now()"), || {
+        ledgerline(&format!("backup --check --to {place}"))
+    })
+    .await;
+    let expected = dump(&old);
+    drop((follower, open, old));
+
+    let new = TestCluster::start().await;
+    printed(new.command(&format!("restore --from {place}")));
+    assert_eq!(dump(&new), expected);
+    let poll = "SELECT ledgerline.check_index('outbox_writer_key'), count(*) FROM outbox WHERE writer < pg_snapshot_xmin(pg_current_snapshot())";
+    assert_eq!(ask(&new, poll), "2|2\n");
+}
+
 /// If this fails, backups that users keep would be misread. Never make the fixture again.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_of_format_1_is_restored() {

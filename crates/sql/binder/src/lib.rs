@@ -56,8 +56,8 @@ pub use query::{ViewQuery, view_query};
 pub use relation::upkeep;
 pub use routine::{
     Environment, FieldModifiers, ValueType, VariableName, bind_in_body, conversion,
-    declared_collation, declared_type, fields_of, read_templates, row_type_of, support_call,
-    with_renewed_calls,
+    declared_collation, declared_type, fields_of, inline_calls, read_templates, row_type_of,
+    support_call, with_renewed_calls,
 };
 pub use type_name::{named_type, parameter_type};
 pub use write::{

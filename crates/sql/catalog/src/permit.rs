@@ -148,6 +148,32 @@ impl LabelUse {
 }
 
 impl Needs {
+    /// Adds the needs of a query that becomes a part of its statement.
+    pub fn absorb(&mut self, part: &Self) {
+        let Self {
+            uses,
+            views,
+            resolved,
+            lists_columns,
+            labels: LabelUse { enums, are_listed },
+        } = part;
+        self.uses.extend(uses);
+        for view in views {
+            if self.views.iter().all(|it| it.oid != view.oid) {
+                self.views.push(view.clone());
+            }
+        }
+        for (oid, meaning) in resolved {
+            let known = self.resolved.entry(*oid).or_insert_with(|| meaning.clone());
+            if known.depth() < meaning.depth() {
+                *known = meaning.clone();
+            }
+        }
+        self.lists_columns |= lists_columns;
+        self.labels.enums.extend(enums);
+        self.labels.are_listed |= are_listed;
+    }
+
     /// Every object on whose definition the statement rests.
     pub fn objects(&self) -> impl Iterator<Item = Oid> {
         let all = self.resolved.iter();

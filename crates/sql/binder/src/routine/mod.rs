@@ -2,6 +2,7 @@
 
 mod aggregate;
 mod call;
+mod inline;
 mod old_overloads;
 mod overloads;
 mod renewal;
@@ -16,6 +17,7 @@ pub use self::types::{
 };
 pub(crate) use aggregate::AggregateInput;
 pub use call::support_call;
+pub use inline::inline_calls;
 pub(crate) use overloads::Reading;
 pub use overloads::rivals_of;
 pub use renewal::with_renewed_calls;

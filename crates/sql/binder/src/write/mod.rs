@@ -65,6 +65,38 @@ impl Write {
             WriteKind::Merge(rows, _) => rows,
         }
     }
+
+    /// Its own expressions, which are all but those of its [source](Self::source_mut).
+    pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
+        let mut exprs = Vec::from_iter(self.returning.iter_mut().flatten());
+        match &mut self.kind {
+            WriteKind::Insert(insertion) => {
+                let resolutions = insertion
+                    .on_conflict
+                    .iter_mut()
+                    .flat_map(|it| &mut it.resolution);
+                for it in resolutions {
+                    exprs.extend(it.values.iter_mut().chain(&mut it.filter));
+                    exprs.extend(it.view.iter_mut().map(|it| &mut it.1));
+                }
+                exprs.extend(&mut insertion.completion);
+            }
+            WriteKind::Update(choice, assignments) => {
+                let values = assignments.iter_mut().map(|it| &mut it.value);
+                exprs.extend(values.chain(&mut choice.filter));
+            }
+            WriteKind::Delete(choice) => exprs.extend(&mut choice.filter),
+            WriteKind::Merge(_, merging) => {
+                exprs.extend([&mut merging.condition, &mut merging.choice]);
+                for deed in &mut merging.deeds {
+                    if let Deed::Insert(values) | Deed::Update(_, values) = deed {
+                        exprs.extend(values);
+                    }
+                }
+            }
+        }
+        exprs
+    }
 }
 
 impl Scope<'_> {

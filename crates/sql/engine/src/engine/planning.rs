@@ -217,7 +217,7 @@ fn plan_afresh(
     txn: &dyn Txn,
 ) -> Result<Rc<Plan>, Failure> {
     let bound = binder::bind(prepared.statement(), names, declared, prepared.inference)?;
-    let mut plan = plan(bound, &names.catalog)?;
+    let mut plan = plan(binder::inline_calls(bound, names), &names.catalog)?;
     // A keeper's plans are shared with nobody.
     if plan
         .gates()

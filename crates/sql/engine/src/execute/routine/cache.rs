@@ -57,6 +57,8 @@ pub(super) struct Planned {
     pub outlook: Outlook,
     /// The trigger whose transition tables it could name.
     pub trigger: Option<Oid>,
+    /// True if it was planned for an index or a generated column, and so has had no call inlined.
+    pub is_confined: bool,
     pub collation: Option<types::Collation>,
     /// What its parameters stand for, and the types that those had.
     pub variables: Vec<(Slot, ValueType)>,

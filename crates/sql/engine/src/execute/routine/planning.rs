@@ -39,8 +39,10 @@ impl Nest<'_> {
             .firing
             .filter(|it| it.transition_tables.is_some())
             .map(|it| it.trigger);
+        let is_confined = self.session_state.calls.are_confined();
         let suits = |it: &Planned| {
             it.outlook == outlook
+                && it.is_confined == is_confined
                 && (it.trigger, it.collation) == (trigger, self.collation)
                 && it
                     .variables
@@ -52,10 +54,12 @@ impl Nest<'_> {
         }
         self.refuse_if_templating()?;
         let (planned, bytes) = base::effort::memory::growth_of(|| {
-            let bound = (source.bind)(
-                source.statement,
-                &self.session_state.names_in(catalog.clone()),
-            )?;
+            let names = self.session_state.names_in(catalog.clone());
+            let mut bound = (source.bind)(source.statement, &names)?;
+            // The calls of an aggregate, a conversion or an index's function are made with other rights.
+            if source.statement.is_some() && !is_confined {
+                bound = binder::inline_calls(bound, &names);
+            }
             let found = bound.permit.needs().resolved.keys().copied();
             self.executor
                 .check_reach(found, &catalog, self.session_state)?;
@@ -75,6 +79,7 @@ impl Nest<'_> {
                 plan: plan.into(),
                 outlook,
                 trigger,
+                is_confined,
                 collation: self.collation,
                 variables,
                 is_at_hand: !touches_data && simple.iter().flatten().all(planner::is_at_hand),

@@ -258,3 +258,74 @@ fn whatever_holds_rows_counts_them_and_whatever_streams_or_spills_need_not() {
         }
     });
 }
+
+#[test]
+fn a_simple_function_costs_what_its_body_would() {
+    tell(Settings::default(), async |_, _, mut db| {
+        let functions = "
+            CREATE FUNCTION tenant() RETURNS int LANGUAGE sql STABLE AS $$SELECT current_setting('app.tenant')::int$$;
+            CREATE FUNCTION is_large(amount int) RETURNS bool LANGUAGE sql AS 'SELECT amount > 5';
+            CREATE FUNCTION email_of(int) RETURNS text LANGUAGE sql STABLE AS 'SELECT email FROM accounts WHERE id = $1';
+            CREATE FUNCTION entries_after(int) RETURNS SETOF entries LANGUAGE sql STABLE AS 'SELECT * FROM entries WHERE at > $1';
+            SET app.tenant = 7";
+        db.execute(functions).await.unwrap();
+        for (call, body) in [
+            (
+                "SELECT count(*) FROM entries WHERE account = tenant()",
+                "SELECT count(*) FROM entries WHERE account = 7",
+            ),
+            (
+                "SELECT count(*) FROM entries WHERE is_large(amount)",
+                "SELECT count(*) FROM entries WHERE amount > 5",
+            ),
+            (
+                "SELECT email_of(id) FROM jobs",
+                "SELECT (SELECT email FROM accounts WHERE id = jobs.id LIMIT 1) FROM jobs",
+            ),
+            (
+                "SELECT amount FROM entries_after(5) WHERE id = 9",
+                "SELECT amount FROM entries WHERE at > 5 AND id = 9",
+            ),
+        ] {
+            assert_eq!(
+                cost(&mut db, call).await,
+                cost(&mut db, body).await,
+                "{call}"
+            );
+        }
+    });
+}
+
+#[test]
+fn a_first_page_of_groups_reads_only_its_own_rows() {
+    tell(Settings::default(), async |_, _, mut db| {
+        db.execute("ANALYZE").await.unwrap();
+        let page = "SELECT id, count(*) FROM entries GROUP BY id ORDER BY id LIMIT 5";
+        let account = run(&mut db, &format!("EXPLAIN ANALYZE {page}")).await;
+        assert!(account.contains("(rows=6 loops=1"), "{account}");
+        assert_eq!(cost(&mut db, page).await, (SHARDS, 1));
+    });
+}
+
+#[test]
+fn a_join_on_a_range_searches_sorted_rows() {
+    tell(Settings::default(), async |_, _, mut db| {
+        let join = "SELECT count(*) FROM jobs JOIN entries ON at >= jobs.id * 50 AND at < jobs.id * 50 + 3";
+        let plan = run(&mut db, &format!("EXPLAIN {join}")).await;
+        assert!(plan.contains("Range"), "{plan}");
+        assert_eq!(run(&mut db, join).await, "178");
+    });
+}
+
+#[test]
+fn the_shards_count_the_rows_of_a_deep_offset() {
+    tell(Settings::default(), async |_, _, mut db| {
+        let more = "INSERT INTO entries SELECT n, 1, n, 0 FROM generate_series(3001, 20000) n";
+        db.execute(more).await.unwrap();
+        let page = "SELECT id FROM entries ORDER BY id LIMIT 2 OFFSET 19000";
+        assert_eq!(run(&mut db, page).await, "19001 19002");
+        let account = run(&mut db, &format!("EXPLAIN ANALYZE {page}")).await;
+        assert!(!account.contains("19002"), "{account}");
+        assert!(cost(&mut db, page).await.1 <= 5, "{account}");
+    });
+}

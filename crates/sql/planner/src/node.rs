@@ -287,7 +287,15 @@ pub struct HashJoin {
     pub right_key: Vec<Expr>,
     /// Reads the left row followed by the right.
     pub condition: Option<Expr>,
+    pub band: Option<Band>,
     pub pairing: Pairing,
+}
+
+/// A start and an end for the rows of each side. A join's condition holds only if each row starts no later
+/// than the other ends. A row that stands for a point has the same for both.
+pub struct Band {
+    pub left: [Expr; 2],
+    pub right: [Expr; 2],
 }
 
 /// Runs the right side once for each left row, many at a time. All that it gives are partners.
@@ -318,6 +326,8 @@ pub struct Together {
 /// Groups its input at the coordinator.
 pub struct Aggregate {
     pub input: Node,
+    /// The columns by which its input is sorted, if any. They are among its keys, and its groups keep that order.
+    pub sorted_by: Vec<usize>,
     pub selection: Arc<Selection>,
 }
 

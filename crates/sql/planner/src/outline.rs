@@ -155,6 +155,9 @@ impl<'a> Outliner<'a> {
                     .collect();
                 return Outline::of("Lock Rows", tables.len()).on(&tables.join(", "));
             }
+            Operator::HashJoin(it) if it.left_key.is_empty() && it.band.is_some() => {
+                return Outline::of(join("Range", it.pairing.kind), 0);
+            }
             Operator::HashJoin(it) if it.left_key.is_empty() => {
                 return Outline::of(join("Nested Loop", it.pairing.kind), 0);
             }
@@ -174,6 +177,7 @@ impl<'a> Outliner<'a> {
             Operator::Filter(_) => "Filter",
             Operator::Project(_) => "Project",
             Operator::ProjectSet(_) => "Project Set",
+            Operator::Aggregate(it) if !it.sorted_by.is_empty() => "Sorted Aggregate",
             Operator::Aggregate(_) => "Aggregate",
             Operator::Window(_) => "Window",
             Operator::Distinct(_) => "Distinct",

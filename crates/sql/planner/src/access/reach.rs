@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use base::{Key, KeySpan, Slot};
 use smallvec::SmallVec;
-use types::time::Timestamp;
+use types::time::{Date, Timestamp};
 use types::{Comparison, Expr, Operation, SqlError, Type, Value, key};
 
 use super::{Access, Bound, Candidates, Way};
@@ -71,6 +71,33 @@ impl Access {
         keys.sort_unstable();
         keys.dedup();
         Ok(keys)
+    }
+
+    /// Whether it reaches one range of the key's first column.
+    pub fn is_one_range(&self) -> bool {
+        matches!(&self.ways[..], [way] if way.fixed.is_empty())
+    }
+
+    /// Where a value lies on a line, if its type is one that can be counted along.
+    pub fn place_of(value: &Value) -> Option<i128> {
+        match value {
+            Value::Integer(it) => Some((*it).into()),
+            Value::Date(it) => Some(it.0.into()),
+            Value::Timestamp(it) | Value::TimestampTz(it) => Some(it.0.into()),
+            _ => None,
+        }
+    }
+
+    /// What parts the keys whose first column lies before that [place](Self::place_of) from the others.
+    pub fn key_at(&self, place: i128) -> Option<Vec<u8>> {
+        let value = match self.types.first()? {
+            ty if ty.is_integer() => Value::Integer(place.try_into().ok()?),
+            Type::Date => Value::Date(Date(place.try_into().ok()?)),
+            Type::Timestamp => Value::Timestamp(Timestamp(place.try_into().ok()?)),
+            Type::TimestampTz => Value::TimestampTz(Timestamp(place.try_into().ok()?)),
+            _ => return None,
+        };
+        Some(key::span(self.storage, &[], Included(&value), Unbounded).start)
     }
 
     /// Every combination of the fixed columns' values.

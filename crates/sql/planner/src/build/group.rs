@@ -1,10 +1,12 @@
 //! Grouping, DISTINCT and windows. Groups are made on the shards wherever they read a table alone.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use binder::algebra::{WindowCall, WindowFunction};
 use types::{AggregateFunction, Direction, Expr, Output, Selection};
 
+use super::estimate::HOLD_COST;
 use super::order::MAX_EFFORT;
 use super::shape::{sort_keys, unfiltered};
 use super::spread::{Place, SPREAD_ROW_COST, parts_for};
@@ -35,6 +37,9 @@ impl Planner {
                     .iter()
                     .map(|it| self.build(it, demand.clone())),
             );
+        }
+        if self.may_stop_early(&choices[0], &demand.need) {
+            choices.extend(self.grouping_in_order(grouping, demand.clone()));
         }
         cheapest(choices, &demand.need)
     }
@@ -123,9 +128,63 @@ impl Planner {
         (grouping.exprs_mut()).for_each(|it| *it = place(it, &input.layout));
         let aggregate = Aggregate {
             input: input.node,
+            sorted_by: Vec::new(),
             selection: unfiltered(grouping.output()),
         };
         self.built(aggregate, layout, here)
+    }
+
+    /// For the first few groups in the order of their keys: reads the rows in that order, and so no more than those need.
+    fn grouping_in_order(&mut self, grouping: &Grouping, demand: Demand) -> Option<Built> {
+        let key = |id: Id| grouping.keys.get(id - grouping.first);
+        let column_of = |it: &Ordered| match it.by {
+            Expr::Column(id) if let Some(&Expr::Column(column)) = key(id) => Some(column),
+            _ => None,
+        };
+        let sorted_by = demand
+            .order
+            .iter()
+            .map(column_of)
+            .collect::<Option<Vec<_>>>()?;
+        let mut placed = grouping.clone();
+        (!sorted_by.is_empty() && placed.exprs_mut().all(|it| it.is_pure())).then_some(())?;
+        let (mut below, mut rest) = demand.split_conditions(|expr| {
+            reads_only(expr, &|id| key(id).is_some()).then(|| substitute(expr, key))?
+        });
+        let order = rest.order.drain(..).zip(&sorted_by);
+        below.order = order
+            .map(|(it, &column)| it.with(Expr::Column(column)))
+            .collect();
+        below.columns = columns_of(placed.exprs_mut().map(|it| &*it));
+        below.need = rest.need.loosened();
+        let input = self.build(&grouping.input, below);
+        placed
+            .exprs_mut()
+            .for_each(|it| *it = place(it, &input.layout));
+        let estimate = Estimate {
+            rows: self.groups_among(input.estimate, &grouping.keys),
+            ..input.estimate.costing(HOLD_COST)
+        };
+        let layout = (grouping.first..).take(grouping.keys.len() + grouping.aggregates.len());
+        let aggregate = Aggregate {
+            sorted_by: sorted_by
+                .iter()
+                .map(|&id| place_of(id, &input.layout))
+                .collect(),
+            input: input.node,
+            selection: unfiltered(placed.output()),
+        };
+        let built = self.built(aggregate, layout.collect(), estimate);
+        Some(self.meet(built, rest))
+    }
+
+    /// Whether to look for a way to the first few rows of `whole` that does not make them all.
+    fn may_stop_early(&self, whole: &Built, need: &Need) -> bool {
+        *need != Need::All
+            && self.facts.are_known()
+            && self.effort <= MAX_EFFORT
+            && !whole.node.has_effects
+            && whole.estimate.price(need) > MIN_REGROUPED_COST
     }
 
     fn groups_among(&mut self, input: Estimate, keys: &[Expr]) -> f64 {
@@ -235,12 +294,23 @@ impl Planner {
         Some(read)
     }
 
-    pub(super) fn distinct(
-        &mut self,
-        input: &std::rc::Rc<Tree>,
-        on: &[Id],
-        demand: Demand,
-    ) -> Built {
+    pub(super) fn distinct(&mut self, input: &Rc<Tree>, on: &[Id], demand: Demand) -> Built {
+        let whole = self.distinct_in_any_order(input, on, demand.clone());
+        // Rows that agree in all that is read of them may be chosen among in any order.
+        let is_of_keys = demand.columns_read().iter().all(|id| on.contains(id));
+        if demand.order.is_empty() || !is_of_keys || !self.may_stop_early(&whole, &demand.need) {
+            return whole;
+        }
+        let below = Demand {
+            columns: on.iter().copied().collect(),
+            need: demand.need.loosened(),
+            ..demand.clone()
+        };
+        let sorted = self.build(input, below);
+        cheapest([whole, self.deduplicate(sorted, on)], &demand.need)
+    }
+
+    fn distinct_in_any_order(&mut self, input: &Rc<Tree>, on: &[Id], demand: Demand) -> Built {
         let is_key = |id| on.contains(&id);
         let (mut below, rest) =
             demand.split_conditions(|it| reads_only(it, &is_key).then(|| it.clone()));

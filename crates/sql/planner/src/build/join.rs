@@ -7,7 +7,7 @@ use super::step::{Lookup, Method, Step, Whole};
 use super::{Built, Demand, Estimate, cheapest};
 use crate::expr::{Id, Ids, all_of, columns_of, equal_sides, place, place_of, reads_only};
 use crate::tree::Shaped;
-use crate::{Binding, HashJoin, JoinKind, LookupJoin, Node, Operator, Pairing, Planner};
+use crate::{Band, Binding, HashJoin, JoinKind, LookupJoin, Node, Operator, Pairing, Planner};
 
 impl Step {
     /// What is read to find partners.
@@ -184,6 +184,10 @@ impl Planner {
         let (pairing, layout) = pairing(kind, &sides, kept);
         let (keys, rest) = self.keys_among(conditions, &|id| sides[1].layout.contains(&id));
         let [left, right] = sides;
+        let band = Band::among(&rest, &|id| right.layout.contains(&id)).map(|it| Band {
+            left: it.left.map(|it| place(&it, &left.layout)),
+            right: it.right.map(|it| place(&it, &right.layout)),
+        });
         let both = [&left.layout[..], &right.layout].concat();
         let keys: (Vec<_>, Vec<_>) = keys
             .iter()
@@ -196,6 +200,7 @@ impl Planner {
             left_key: keys.0,
             right_key: keys.1,
             condition: all_of(rest),
+            band,
             pairing,
         };
         self.built(join, layout, right.estimate.gathered().then(left.estimate))

@@ -4,6 +4,7 @@
 //! and how many. Each operator hands on as much of that as it can, and sees to the rest itself. So
 //! conditions, orders and limits all sink to the scans, where keys and shards can act on them.
 
+mod band;
 mod estimate;
 mod graph;
 mod group;

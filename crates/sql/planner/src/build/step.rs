@@ -320,7 +320,7 @@ fn guessed_ways(
     }
 }
 
-fn hashing(held: Estimate, streamed: Estimate, pairs: f64) -> Estimate {
+pub(super) fn hashing(held: Estimate, streamed: Estimate, pairs: f64) -> Estimate {
     let startup = held.costing(HOLD_COST).cost;
     Estimate {
         rows: pairs,

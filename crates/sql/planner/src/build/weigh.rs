@@ -4,9 +4,9 @@ use types::Expr;
 
 use super::Estimate;
 use super::spread::{DELIVERY_COST, Place, Route};
-use super::step::{Lookup, Method, Step, Whole};
+use super::step::{Lookup, Method, Step, Whole, hashing};
 use crate::expr::Id;
-use crate::{JoinKind, Planner};
+use crate::{Band, JoinKind, Planner};
 
 /// At least this share of rows is taken to have no partner, however many partners an average one has.
 const MIN_LONE_SHARE: f64 = 0.1;
@@ -44,19 +44,32 @@ impl Planner {
             whole.rows.estimate,
         );
         let tried = member.rows * self.share_with_equal(&keys, [so_far.rows, member.rows]);
-        let rows = (so_far.rows * rows_for_each(kind, tried * self.facts.share(&rest))).max(1.0);
+        // Each row of the larger side is taken to lie in one range of the other's, and only that is tried here.
+        let in_band = (keys.is_empty() && Band::among(&rest, is_members).is_some())
+            .then(|| so_far.rows.max(member.rows));
+        let partners = match in_band {
+            Some(pairs) => pairs / so_far.rows.max(1.0),
+            None => tried * self.facts.share(&rest),
+        };
+        let rows = (so_far.rows * rows_for_each(kind, partners)).max(1.0);
         let mut ways = Vec::from_iter(lookup.map(|it| {
             let instead = it.fallback(whole);
             (it.estimate(so_far, kind), Method::Lookup(it, instead), None)
         }));
         ways.push((
-            whole.estimate(so_far, tried),
+            in_band.map_or_else(
+                || whole.estimate(so_far, tried),
+                |it| hashing(member, so_far, it),
+            ),
             Method::Hash(whole.clone()),
             None,
         ));
         if joining.may_turn {
             ways.push((
-                whole.turned_estimate(so_far, tried),
+                in_band.map_or_else(
+                    || whole.turned_estimate(so_far, tried),
+                    |it| hashing(so_far, member, it),
+                ),
                 Method::TurnedHash(whole.clone()),
                 None,
             ));

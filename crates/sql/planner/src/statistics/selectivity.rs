@@ -22,6 +22,8 @@ const MAX_LISTED: usize = 32;
 const TRIED_ROWS: usize = 500;
 /// What a bound lets through, if its value is not known.
 const BOUNDED_SHARE: f64 = 1.0 / 3.0;
+/// What a range lets through, if neither of its ends is known. This is PostgreSQL's guess.
+const RANGE_SHARE: f64 = 0.005;
 
 pub(super) struct Sampled<'a> {
     table: &'a Table,
@@ -136,9 +138,11 @@ impl<'a> Sampled<'a> {
     fn between(&self, bounds: &[Expr]) -> Option<f64> {
         let all = self.distribution(bounded(bounds.first()?)?)?;
         let (mut lower, mut upper, mut share) = (Unbounded, Unbounded, 1.0);
+        let mut unknown_ends = [false; 2];
         for (_, how, value) in bounds.iter().filter_map(comparison) {
             match (how, self.circumstances.value(value)) {
-                (_, None) => share *= BOUNDED_SHARE,
+                (Comparison::Less | Comparison::LessOrEqual, None) => unknown_ends[1] = true,
+                (_, None) => unknown_ends[0] = true,
                 (_, Some(Value::Null)) => share = 0.0,
                 (Comparison::Less, Some(value)) => upper = Excluded(value),
                 (Comparison::LessOrEqual, Some(value)) => upper = Included(value),
@@ -146,6 +150,11 @@ impl<'a> Sampled<'a> {
                 (_, Some(value)) => lower = Included(value),
             }
         }
+        share *= match unknown_ends {
+            [true, true] => RANGE_SHARE,
+            [false, false] => 1.0,
+            _ => BOUNDED_SHARE,
+        };
         Some(share * all.share_between(lower.as_ref(), upper.as_ref()))
     }
 

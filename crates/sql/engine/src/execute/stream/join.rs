@@ -6,6 +6,7 @@ use async_trait::async_trait;
 use planner::{HashJoin, JoinKind};
 use resources::spill::Reordered;
 
+use super::band::{BandIndex, spans_of};
 use super::matching::{Hashed, Matching, goes_alone};
 use super::spilled_join::SpilledJoin;
 use super::{Pulled, Source, Stream};
@@ -69,7 +70,11 @@ impl Hashing {
                     .map(Right::Spilled);
             }
         }
-        Ok(Right::Hashed(Matching::new(hashed)))
+        let mut matching = Matching::new(hashed);
+        if let Some(band) = &join.band {
+            matching.band = BandIndex::of(cx, band, &mut matching.right, parameters).await?;
+        }
+        Ok(Right::Hashed(matching))
     }
 }
 
@@ -101,7 +106,14 @@ impl Source for Hashing {
                 return Ok(matching.sweep(&join.pairing, cx.batch_rows()));
             };
             let keys = cx.evaluate(&join.left_key, &rows, parameters).await?;
-            (rows.into_iter().zip(keys)).for_each(|(row, key)| matching.add(row, &key, None));
+            let spans = match join.band.as_ref().filter(|_| matching.band.is_some()) {
+                Some(band) => spans_of(cx, &band.left, &rows, parameters).await?,
+                None => None,
+            };
+            let mut spans = spans.into_iter().flatten();
+            for (row, key) in rows.into_iter().zip(keys) {
+                matching.add_within(row, &key, spans.next(), None);
+            }
         }
         matching.step(cx, join, parameters).await.map(Some)
     }

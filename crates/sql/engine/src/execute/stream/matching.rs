@@ -1,11 +1,13 @@
 //! What every kind of join shares: a hash table of right rows, and the pairing of left rows with those.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use base::HashMap;
 use planner::{HashJoin, JoinKind, Pairing};
 use types::{Columns, Expr, SqlError, Value};
 
+use super::band::BandIndex;
 use crate::Failure;
 use crate::execute::memory::MemoryReservation;
 use crate::execute::{Context, Parameters, Row};
@@ -96,6 +98,8 @@ impl Hashed {
 /// Pairs left rows with hashed right ones.
 pub struct Matching {
     pub right: Hashed,
+    /// Present if the buckets have been sorted for the join's band.
+    pub band: Option<BandIndex>,
     waiting: VecDeque<Waiting>,
     /// How much of its bucket the first of those has been tried with, and whether any matched.
     tried: usize,
@@ -106,7 +110,8 @@ pub struct Matching {
 
 struct Waiting {
     row: Row,
-    bucket: Option<usize>,
+    /// Its bucket, and the places in that of the rows that it is to be tried with.
+    bucket: Option<(usize, Range<usize>)>,
     /// Follows each row that comes of it.
     tag: Option<Value>,
 }
@@ -115,6 +120,7 @@ impl Matching {
     pub fn new(right: Hashed) -> Self {
         Self {
             right,
+            band: None,
             waiting: VecDeque::new(),
             tried: 0,
             has_partner: false,
@@ -127,7 +133,19 @@ impl Matching {
     }
 
     pub fn add(&mut self, row: Row, key: &[Value], tag: Option<Value>) {
-        let bucket = self.right.bucket_of.get(key).copied();
+        self.add_within(row, key, None, tag);
+    }
+
+    /// The same for a row whose start and end in the join's band may be known.
+    pub fn add_within(&mut self, row: Row, key: &[Value], span: Option<Row>, tag: Option<Value>) {
+        let bucket = self
+            .right
+            .bucket_of
+            .get(key)
+            .map(|&bucket| match (&self.band, span) {
+                (Some(band), Some(span)) => (bucket, band.within(bucket, &span)),
+                _ => (bucket, 0..self.right.buckets[bucket].len()),
+            });
         self.waiting.push_back(Waiting { row, bucket, tag });
     }
 
@@ -137,7 +155,9 @@ impl Matching {
         let one_will_do = !join.pairing.kind.gives_pairs();
         let mut candidates = Vec::new();
         for (place, Waiting { bucket, .. }) in self.waiting.iter().enumerate() {
-            let mut rest = bucket.map_or(&[][..], |bucket| &right.buckets[bucket][self.tried..]);
+            let mut rest = bucket.as_ref().map_or(&[][..], |(bucket, places)| {
+                &right.buckets[*bucket][places.start + self.tried..places.end]
+            });
             if one_will_do && place == 0 && self.has_partner {
                 rest = &[];
             } else if one_will_do && join.condition.is_none() {

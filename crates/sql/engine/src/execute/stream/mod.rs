@@ -4,12 +4,14 @@
 //! effects makes no more than that, so a LIMIT above it locks no row too many. Any other is asked
 //! for more each time, so a reader of one row at a time does not cost a round trip a row.
 
+mod band;
 mod common;
 mod fork;
 mod frame;
 mod gathered;
 mod inverted;
 mod join;
+mod leap;
 mod lock;
 mod lookup;
 mod matching;
@@ -22,6 +24,7 @@ mod runs;
 mod sets;
 mod shuffle;
 mod sliding;
+mod sorted_groups;
 mod sources;
 mod spilled_join;
 mod ties;
@@ -57,6 +60,11 @@ trait Source {
 
     /// Tells it, before its first pull, that no more than so many of its rows will be used.
     fn bound(&mut self, _rows: usize) {}
+
+    /// As [`Stream::skip`].
+    async fn skip(&mut self, _cx: &Context<'_>, _rows: usize) -> Result<usize, Failure> {
+        Ok(0)
+    }
 
     /// Whether it knows that it has no more, which saves asking it.
     fn has_ended(&self) -> bool {
@@ -126,6 +134,19 @@ impl Stream {
     pub fn will_stop_early(&mut self, cx: &Context<'_>, bound: Option<usize>) {
         cx.run.kept.may_stop_early.set(true);
         self.bound = bound;
+    }
+
+    /// For a reader that has yet to begin. Passes over up to so many rows, as far as that is cheaper than
+    /// making them, and returns how many.
+    async fn skip(&mut self, cx: &Context<'_>, rows: usize) -> Result<usize, Failure> {
+        let may_skip = rows > 0 && !self.node.has_effects;
+        if may_skip
+            && matches!(self.state, State::Unopened(_))
+            && let Some(source) = self.running(cx)
+        {
+            return source.skip(cx, rows).await;
+        }
+        Ok(0)
     }
 
     /// At least one more row, for a reader that will take them all.
@@ -244,6 +265,17 @@ impl Stream {
     }
 }
 
+/// Whether nobody can tell if `outputs` are worked out for a row that is skipped. Others may fail for it.
+fn are_plain(outputs: &[types::Expr]) -> bool {
+    !(outputs.iter()).any(|it| matches!(it, types::Expr::Apply(..)))
+}
+
+fn gives_plain_columns(selection: &types::Selection) -> bool {
+    matches!(&selection.output, types::Output::Rows { columns, .. } if are_plain(columns))
+        && selection.joins.is_empty()
+        && selection.packing.is_none()
+}
+
 /// Keeps to a few megabytes the batches of an operator whose rows may be far wider than its input's.
 struct Pace(usize);
 
@@ -286,6 +318,9 @@ fn source(node: &Node, parameters: &Parameters) -> Box<dyn Source> {
         Operator::Limit(it) => Box::new(passing::Limiting::new(it, parameters)),
         Operator::HashJoin(it) => Box::new(join::Hashing::new(it, parameters)),
         Operator::LookupJoin(it) => Box::new(lookup::LookingUp::new(it, parameters)),
+        Operator::Aggregate(it) if !it.sorted_by.is_empty() => {
+            Box::new(sorted_groups::GroupingInOrder::new(it, parameters))
+        }
         Operator::Aggregate(it) => Box::new(gathered::Grouping::new(it, parameters)),
         Operator::Sort(it) if it.presorted > 0 => Box::new(ties::Untying::new(it, parameters)),
         Operator::Sort(it) => Box::new(gathered::Sorting::new(it, parameters)),

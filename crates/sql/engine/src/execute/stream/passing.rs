@@ -137,6 +137,13 @@ impl Source for Projecting {
         self.input.bound = Some(rows);
     }
 
+    async fn skip(&mut self, cx: &Context<'_>, rows: usize) -> Result<usize, Failure> {
+        match super::are_plain(&self.project.outputs) {
+            true => self.input.skip(cx, rows).await,
+            false => Ok(0),
+        }
+    }
+
     fn projected(&mut self) -> Option<&mut Stream> {
         Some(&mut self.input)
     }
@@ -185,6 +192,9 @@ impl Limiting {
         if let (Some(input), Some(count)) = (&mut self.input, count) {
             let bound = self.to_skip.saturating_add(count);
             input.will_stop_early(cx, self.limit.ties.is_none().then_some(bound));
+        }
+        if let (Some(input), 1.., 1..) = (&mut self.input, self.to_skip, self.to_give) {
+            self.to_skip -= Box::pin(input.skip(cx, self.to_skip)).await?;
         }
         Ok(())
     }

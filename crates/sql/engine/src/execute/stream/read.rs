@@ -9,13 +9,14 @@ use async_trait::async_trait;
 use base::{Key, KeySpan};
 use bytes::Bytes;
 use coordinator::{Order, Pages, Scan};
-use planner::{Fetch, Reach, Read, Span};
+use planner::{Fetch, Operator, Reach, Read, Span};
 use types::{Direction, Output, Selected, Selection, Selector, SqlError, Value, key};
 
 use super::gathered::{Finished, Gathering};
+use super::leap::{Leap, with_limit};
 use super::lock::lock_rows;
 use super::parts::Broadcast;
-use super::{Pace, Pulled, Source, Stream, rows_of};
+use super::{Pace, Pulled, Source, Stream, gives_plain_columns, rows_of};
 use crate::Failure;
 use crate::execute::gather::Use;
 use crate::execute::{Context, Parameters, Row};
@@ -93,6 +94,34 @@ impl Source for Reading {
         Ok(Some(rows))
     }
 
+    async fn skip(&mut self, cx: &Context<'_>, rows: usize) -> Result<usize, Failure> {
+        if !Leap::suits(&self.read, rows) {
+            return Ok(0);
+        }
+        self.feed = self.open(cx).await?;
+        let Feed::Spans { later, .. } = &mut self.feed else {
+            return Ok(0);
+        };
+        let ([span], read, parameters) = (later.as_mut_slice(), &*self.read, &self.parameters)
+        else {
+            return Ok(0);
+        };
+        cx.note_shards(Rc::as_ptr(&self.read).addr(), [span.slot].into_iter());
+        let skipped = Leap {
+            read,
+            parameters,
+            span,
+        }
+        .over(cx, rows)
+        .await?;
+        if span.keys.is_empty() {
+            later.next();
+        }
+        // Its limit counts the rows that have been skipped, and would have each shard send far too many.
+        self.read = with_limit(read, None).into();
+        Ok(skipped)
+    }
+
     fn has_ended(&self) -> bool {
         matches!(&self.feed, Feed::Keys(keys) if keys.len() == 0)
     }
@@ -113,6 +142,15 @@ impl Reading {
             feed: Feed::Unopened,
             pace: Pace::new(),
             joining: None,
+        }
+    }
+
+    /// Reads `span` in place of what the access reaches. The hoisted parameters must have been bound.
+    pub fn of_span(read: &Rc<Read>, parameters: &Parameters, span: Span) -> Self {
+        let (under_way, later) = (VecDeque::new(), vec![span].into_iter());
+        Self {
+            feed: Feed::Spans { under_way, later },
+            ..Self::new(read, parameters)
         }
     }
 
@@ -179,7 +217,11 @@ impl Reading {
         Ok(gathering.finish(cx).await?)
     }
 
-    async fn page(&mut self, cx: &Context<'_>, wanted: usize) -> Result<Option<Selected>, Failure> {
+    pub async fn page(
+        &mut self,
+        cx: &Context<'_>,
+        wanted: usize,
+    ) -> Result<Option<Selected>, Failure> {
         let (read, parameters) = (&*self.read, &self.parameters);
         let node = Rc::as_ptr(&self.read).addr();
         let plain = self.joining.as_ref().and_then(|it| it.plain.as_ref());
@@ -366,6 +408,24 @@ impl Source for Fetching {
         self.pace.note(rows.len(), stored_bytes(&rows));
         let selected = select(cx, &fetch.selection, &rows, &self.parameters).await?;
         Ok(Some(rows_of(selected)?))
+    }
+
+    /// Each key has its row, so the rows of those that are skipped need not be fetched.
+    async fn skip(&mut self, cx: &Context<'_>, rows: usize) -> Result<usize, Failure> {
+        let selection = &self.fetch.selection;
+        if selection.filter.is_some()
+            || !gives_plain_columns(selection)
+            || !matches!(&self.fetch.input.operator, Operator::Read(it) if it.index.is_some())
+        {
+            return Ok(0);
+        }
+        let mut skipped = self.keys.skip(cx, rows).await?;
+        while skipped < rows
+            && let Some(keys) = self.keys.take(cx, rows - skipped).await?
+        {
+            skipped += keys.len();
+        }
+        Ok(skipped)
     }
 }
 

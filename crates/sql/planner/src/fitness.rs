@@ -118,7 +118,7 @@ fn obstacle_in(write: &Write) -> Obstacle {
 }
 
 /// Those that the coordinator evaluates for it, apart from any query's.
-fn exprs_of(write: &Write) -> Vec<&Expr> {
+pub(crate) fn exprs_of(write: &Write) -> Vec<&Expr> {
     let mut exprs = Vec::from_iter(write.returning.iter().flat_map(|it| &**it));
     match &write.method {
         Method::Insert(insert) => {

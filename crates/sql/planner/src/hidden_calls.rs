@@ -15,11 +15,7 @@ const INDIRECTIONS: [&str; 3] = ["execute", "fetch", "move"];
 
 pub(crate) fn may_call_volatile(routine: Oid, catalog: &Catalog) -> bool {
     let (mut seen, mut unseen) = (BTreeSet::new(), vec![routine]);
-    // A domain's checks run wherever a value is converted, which takes no mention of its name.
-    for domain in catalog.user_types().filter_map(|it| it.domain()) {
-        let checks = domain.constraints.iter().filter_map(|it| it.condition());
-        unseen.extend(calls_in(checks));
-    }
+    unseen.extend(calls_of_domains(catalog));
     while let Some(oid) = unseen.pop() {
         if !seen.insert(oid) {
             continue;
@@ -40,6 +36,22 @@ pub(crate) fn may_call_volatile(routine: Oid, catalog: &Catalog) -> bool {
         }
     }
     false
+}
+
+/// The routines that domains' checks call. Those run wherever a value is converted, which takes no
+/// mention of a domain's name.
+pub(crate) fn calls_of_domains(catalog: &Catalog) -> Vec<Oid> {
+    let domains = catalog.user_types().filter_map(|it| it.domain());
+    calls_in(
+        domains
+            .flat_map(|it| &it.constraints)
+            .filter_map(|it| it.condition()),
+    )
+}
+
+/// The pieces of `text` that could be unquoted names.
+pub(crate) fn words_of(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|it: char| it.is_ascii() && !it.is_alphanumeric() && !"_$".contains(it))
 }
 
 /// The routines that these call directly.
@@ -88,11 +100,10 @@ fn callees_of(routine: &Routine, catalog: &Catalog) -> Option<Vec<Oid>> {
 
 /// The functions and views whose names are in `text`. `None` if it has a name with an escape, or any
 /// of the `indirections`.
-fn named_in(text: &str, indirections: &[&str], catalog: &Catalog) -> Option<Vec<Oid>> {
+pub(crate) fn named_in(text: &str, indirections: &[&str], catalog: &Catalog) -> Option<Vec<Oid>> {
     let folded = text.to_ascii_lowercase();
-    let is_between = |it: char| it.is_ascii() && !it.is_alphanumeric() && !"_$".contains(it);
     let mut names = BTreeSet::new();
-    for name in folded.split(is_between).chain(text.split('"')) {
+    for name in words_of(&folded).chain(text.split('"')) {
         base::effort::progress(MAX_NAME_BYTES + name.len());
         names.insert(&name[..name.floor_char_boundary(MAX_NAME_BYTES)]);
     }

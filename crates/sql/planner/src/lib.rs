@@ -14,6 +14,7 @@
 
 mod access;
 mod basis;
+mod batchable;
 mod blind;
 mod build;
 mod early;
@@ -28,6 +29,7 @@ mod outline;
 mod picks;
 mod planner;
 mod reentry;
+mod self_contained;
 mod statistics;
 mod tag;
 mod template;
@@ -43,6 +45,7 @@ use catalog::{Catalog, Oid, Permit, Table};
 
 pub use access::{Access, Reach, Span};
 pub use basis::Basis;
+pub use batchable::Batchable;
 pub use early::Early;
 pub use fitness::{Fitness, Obstacle, READS_THE_CLOCK};
 pub use node::*;
@@ -80,6 +83,7 @@ pub struct Plan {
     pub early: Early,
     pub picks: Option<Picks>,
     pub template: Option<Template>,
+    pub batchable: Option<Batchable>,
     /// Which routes it may take.
     pub fitness: Fitness,
     /// If it is an EXPLAIN, the same for the statement that it explains.
@@ -141,8 +145,7 @@ fn plan_with(
         Work::Utility => Root::Utility,
     };
     planner.plan_context.reentry.add(foreseen);
-    let facts = std::mem::take(&mut planner.facts);
-    let mut plan_context = planner.finish()?;
+    let (facts, mut plan_context) = (std::mem::take(&mut planner.facts), planner.finish()?);
     plan_context.takes_explicit_locks = takes_explicit_locks;
     plan_context.reads_definitions = reads_definitions;
     plan_context.labels = statement.permit.needs().labels.clone();
@@ -166,6 +169,7 @@ fn plan_with(
         permit: statement.permit,
         input_checks: statement.input_checks,
         template: None,
+        batchable: None,
         fitness: Fitness::default(),
         subjects_fitness: None,
         tailor: None,
@@ -186,6 +190,7 @@ impl Plan {
     fn judge_routes(&mut self, is_explained: bool) {
         self.meets_a_gate = self.gates().count() > 0;
         self.template = Template::of(self);
+        self.batchable = Batchable::of(self).filter(|_| !is_explained);
         self.fitness = Fitness::of(self);
         if is_explained {
             let subject = std::mem::replace(&mut self.root, Root::Utility);

@@ -10,10 +10,12 @@ use catalog::{
 use types::Expr;
 
 use crate::hidden_calls::{calls_in, may_call_volatile};
+use crate::self_contained::is_self_contained;
 
 #[derive(Clone, Copy, Default)]
 pub struct Reentry {
-    /// Whether it calls any routine or fires any trigger. If not, the rest are false too.
+    /// Whether it calls any routine or fires any trigger. If not, the rest are false too. So they are if it only
+    /// fires triggers that are [self-contained](crate::self_contained).
     pub happens: bool,
     /// Whether any of those is `STABLE` or `IMMUTABLE`, and so reads as of this statement's start.
     pub lends_snapshot: bool,
@@ -24,6 +26,11 @@ pub struct Reentry {
 }
 
 impl Reentry {
+    /// Whether any of its routines could tell in what order it sees to its rows.
+    pub fn may_show_order(self) -> bool {
+        self.has_effects || self.lends_snapshot
+    }
+
     /// That of a statement's queries. Each of its writes adds its own.
     pub(crate) fn of_queries(work: &mut Work, nested: &mut Nested, catalog: &Catalog) -> Self {
         let mut writes_or_locks = matches!(work, Work::Write(_))
@@ -150,11 +157,13 @@ impl Reentry {
         let fired = (firings.events.iter())
             .flat_map(|it| table.triggers_on(*it, &firings.assigned, firings.role));
         for it in fired.filter(|it| it.level == level) {
-            self.add_routine(
-                it.function,
-                it.timing != TriggerTiming::After && it.level == TriggerLevel::Row,
-                catalog,
-            );
+            if is_self_contained(it.function, catalog) && !table.is_facade() {
+                self.happens = true;
+            } else {
+                let is_between_rows =
+                    it.timing != TriggerTiming::After && it.level == TriggerLevel::Row;
+                self.add_routine(it.function, is_between_rows, catalog);
+            }
             self.add_calls(&it.condition, catalog);
         }
     }

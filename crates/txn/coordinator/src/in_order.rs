@@ -48,6 +48,29 @@ impl Transaction {
         first_stale.map_or(Ok(all), |key| Err(TxnError::Conflict(key)))
     }
 
+    /// Makes the changes of several statements at once, or fails if any would have to wait. It must be under
+    /// a savepoint. Each change is judged as if it came after the locks of all the others.
+    pub async fn write_without_waiting(
+        &mut self,
+        changes: Vec<(Key, Change)>,
+    ) -> Result<Vec<Written>, TxnError> {
+        // A fence takes its timestamp only when it is needed, which is after these locks are held.
+        self.note_sight();
+        self.begin_statement(None);
+        let terms = Terms {
+            never_waits: !base::planted!("wait-in-a-batch"),
+            ..Terms::default()
+        };
+        self.write_as_of(self.snapshot(), terms, changes).await
+    }
+
+    /// Rolls back to the savepoint at this depth, for work of which nobody has been shown anything. The
+    /// rows that it has locked since do not count as having been read.
+    pub async fn undo_unseen(&mut self, depth: usize) -> Result<(), TxnError> {
+        (self.savepoints.guarded_reads()).inspect(|it| drop(it.take()));
+        self.undo_since(depth).await
+    }
+
     /// How many of the first of `keys` share a shard.
     pub(crate) fn run_at_one_shard<'k>(&self, keys: impl Iterator<Item = &'k Key>) -> usize {
         let mut slots = keys.map(Key::slot).peekable();
@@ -72,9 +95,7 @@ impl Transaction {
         let outcome = match self.write_past_stale(found, terms, changes).await {
             Err(error) if error.is_for_want_of_waiting() => {
                 base::rare!("txn: rows that were locked out of turn are given back");
-                // Nobody has been shown these rows, so they have not been read.
-                (self.savepoints.guarded_reads()).inspect(|it| drop(it.take()));
-                self.undo_since(depth).await.map(|()| None)
+                self.undo_unseen(depth).await.map(|()| None)
             }
             outcome => outcome.map(Some),
         };

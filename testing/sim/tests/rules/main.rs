@@ -8,6 +8,7 @@ mod additions;
 mod advisory;
 mod backdating;
 mod backups;
+mod batches;
 mod blind;
 mod cached_numbers;
 mod carried;

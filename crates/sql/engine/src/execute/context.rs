@@ -38,6 +38,8 @@ pub struct Context<'a> {
     /// transaction, and never while rows are pulled or expressions evaluated.
     txn: Mutex<&'a mut dyn Txn>,
     pub(super) gatherer: Gatherer,
+    /// Present if the statement is being run many times at once. Its draws and changes then go there.
+    pub(super) batch: Option<&'a super::batch::Mailbox>,
 }
 
 /// What a statement keeps from its start to its end.
@@ -160,6 +162,7 @@ impl<'a> Context<'a> {
             run,
             txn: Mutex::new(txn),
             gatherer: Gatherer::default(),
+            batch: None,
         }
     }
 

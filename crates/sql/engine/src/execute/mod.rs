@@ -1,6 +1,7 @@
 //! Carries out plans in a transaction. This is the only part of the engine that waits.
 
 mod activity;
+mod batch;
 mod catalog_reads;
 mod context;
 mod cursor;
@@ -37,6 +38,7 @@ use catalog_store::{Catalogs, Occupancy};
 use coordinator::{Coordinator, Transaction, Txn};
 use types::SqlError;
 
+pub use batch::{MAX_BATCH_BYTES, MAX_BATCH_RUNS, MIN_BATCH_RUNS, RunResult};
 pub use context::{Context, Parameters, Row, Run};
 pub use cursor::{Bookmark, Held, Reading, Unfetched};
 pub use permitted::Permitted;

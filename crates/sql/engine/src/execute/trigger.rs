@@ -17,6 +17,7 @@ use types::{SqlError, Value};
 
 use super::firing::{Firing, TransitionTables};
 use super::firing_list::FiringList;
+use super::routine::Postponed;
 use super::{Context, Executor, Run};
 use crate::{CommandTag, Failure, RowSink, SessionState};
 
@@ -244,12 +245,20 @@ impl Context<'_> {
         let for_rows = self.run.triggers.borrow_mut().for_rows.take();
         if let Some(for_rows) = for_rows {
             let mut for_rows = self.defer_firings(*for_rows).await?.into_reader();
+            let (mut postponed, mut last) = (Postponed::default(), None);
             while let Some((place, firing)) = for_rows.next(self).await? {
+                let is_next = for_statements.peek().is_none_or(|it| it.0 > place);
+                if last.replace(firing.trigger) == Some(firing.trigger) && is_next {
+                    Box::pin(self.fire_again(&firing, &mut postponed)).await?;
+                    continue;
+                }
+                Box::pin(self.make_postponed(&mut postponed)).await?;
                 while let Some((_, earlier)) = for_statements.next_if(|it| it.0 < place) {
                     self.fire(&earlier).await?;
                 }
                 self.fire(&firing).await?;
             }
+            Box::pin(self.make_postponed(&mut postponed)).await?;
         }
         for (_, firing) in for_statements {
             self.fire(&firing).await?;

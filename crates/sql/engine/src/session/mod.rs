@@ -5,6 +5,7 @@
 //! that transaction may be run afresh. Nothing here knows how the client speaks.
 
 mod activity;
+mod batch;
 mod commit_effects;
 mod control;
 mod cursors;
@@ -83,6 +84,8 @@ pub struct Session {
     /// The rows that a blind commit has brought back, until the connection takes them.
     echoes: Option<Vec<Bytes>>,
     guess: Guess,
+    /// Present while the statements of a driver's batch are being answered.
+    batch: Option<Box<batch::Batch>>,
     /// How often the templated transaction that comes next has drawn its numbers in vain.
     redraws: u32,
     /// Whether the last templated transaction that drew had a wave to itself, whose proxy may still hold its rows.
@@ -180,6 +183,7 @@ impl Session {
             speculation_state: SpeculationState::Open,
             echoes: None,
             guess: Guess::Allowed,
+            batch: None,
             redraws: 0,
             was_alone_in_a_wave: false,
             predecessor: None,
@@ -394,6 +398,7 @@ impl Session {
 
     /// Rolls back at once, after an error of which the client is being told.
     pub fn fail(&mut self, error: &SqlError) {
+        self.batch = None;
         if error.state == SqlState::SERIALIZATION_FAILURE {
             self.session_state.calls.client_cursors.take_back_held();
         }

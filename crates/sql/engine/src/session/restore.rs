@@ -112,6 +112,7 @@ impl Session {
             cursors,
             speculation_state,
             guess,
+            batch,
             redraws: _,
             was_alone_in_a_wave: _,
             predecessor,
@@ -123,6 +124,7 @@ impl Session {
             cancel: _,
             _occupant,
         } = self;
+        *batch = None;
         match undo {
             // A running statement can reach only the `SessionState`.
             Undo::RetryStatement(_) => {}

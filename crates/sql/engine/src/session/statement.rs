@@ -139,7 +139,15 @@ impl Session {
             Box::pin(abandon_draws(&self.engine, &self.session_state)).await;
         }
         if let Some(answer) = self.speculation_state.replay() {
+            self.batch = None;
             return answer;
+        }
+        if self.batch.is_some()
+            && let Some(tag) =
+                Box::pin(self.answer_in_batch((prepared, origin), (parameters, lookahead), sink))
+                    .await?
+        {
+            return Ok(tag);
         }
         let early_plan = match self.choose_route(prepared, lookahead) {
             (Route::Speculation, Some(plan)) => {

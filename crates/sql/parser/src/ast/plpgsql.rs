@@ -1,5 +1,7 @@
 //! A body in PL/pgSQL. Its variables have been numbered, and the SQL within it has been parsed.
 
+use std::rc::Rc;
+
 use catalog::{Routine, RoutineKind, RoutineType};
 use types::SqlState;
 
@@ -52,6 +54,8 @@ pub struct Program {
     pub precedence: Precedence,
     /// How many [`Sql`]s it has.
     pub sites: usize,
+    /// False if it certainly reads neither `FOUND` nor `ROW_COUNT`.
+    pub may_read_row_count: bool,
 }
 
 /// What a name means if both a variable and a column have it: `#variable_conflict`.
@@ -100,7 +104,7 @@ pub enum DeclaredType {
 #[derive(Debug)]
 pub struct Sql {
     pub text: String,
-    pub statement: Box<Statement>,
+    pub statement: Rc<Statement>,
     pub is_expression: bool,
     /// The innermost of the names that it can see.
     pub scope: Option<usize>,

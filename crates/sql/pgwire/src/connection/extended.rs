@@ -99,6 +99,9 @@ impl Connection<'_> {
                     self.output.replies.bare(Bare::EmptyQuery);
                     return Ok(());
                 };
+                if let Some(fewest) = self.may_be_repeated(&bound) {
+                    Box::pin(self.announce_repeats(&bound, fewest)).await?;
+                }
                 let mut rows = self.rows_of_portal(&formats, row_limit);
                 let tag = self.run(call, &mut rows).await?;
                 match rows.into_held() {

@@ -15,6 +15,7 @@ mod extended;
 mod idle;
 mod pipeline;
 mod portal;
+mod repeats;
 mod replication;
 mod retry;
 mod simple;

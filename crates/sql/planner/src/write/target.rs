@@ -154,6 +154,11 @@ impl Target {
         tables.cloned().collect()
     }
 
+    /// Whether any foreign key refers to its table.
+    pub(crate) fn is_referenced(&self) -> bool {
+        !self.children.is_empty()
+    }
+
     /// Whether anything but the row itself must be seen to when it is deleted.
     pub(super) fn minds_deletion(&self) -> bool {
         !(self.table.indexes.is_empty() && self.children.is_empty())

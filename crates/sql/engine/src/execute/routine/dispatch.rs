@@ -83,11 +83,7 @@ impl<'a> Nest<'a> {
     }
 
     pub(super) fn collector(&self) -> Collector<'a> {
-        Collector {
-            executor: self.executor,
-            session_state: self.session_state,
-            rows: Rows::default(),
-        }
+        Collector::new(self.executor, self.session_state)
     }
 
     /// The shifts that do not show in what its statements read.

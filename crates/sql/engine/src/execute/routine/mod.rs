@@ -24,6 +24,7 @@ mod outcome;
 mod owners_rights;
 mod planning;
 mod plpgsql;
+mod postponed;
 mod procedure;
 mod rows;
 mod settings;
@@ -47,7 +48,8 @@ pub use self::calls::{Calls, SavedCalls};
 pub use self::client_cursors::{ClientCursor, Loan, LogPlace};
 pub use self::open_cursor::Remainder;
 use self::outcome::Outcome;
-pub use self::rows::Rows;
+pub use self::postponed::Postponed;
+pub use self::rows::{Collector, Rows};
 pub use self::unstarted::Unstarted;
 use super::firing::Firing;
 use super::{Context, Executor, Row, Run};
@@ -77,6 +79,16 @@ struct Nest<'a> {
     just_opened: Option<String>,
     /// Present if its statements must [follow their templates](template).
     templating: Option<&'a template::Templating>,
+    postponed: Postponed,
+    /// True if it is one of many firings of a trigger, and may leave writes postponed for the next to add to.
+    is_one_of_many: bool,
+}
+
+/// What a statement lends its transaction to.
+enum Entry<'a> {
+    Call(Invocation, Option<&'a Firing>),
+    /// The writes that the last firings of a trigger have put off.
+    Postponed,
 }
 
 /// A value, and the type of the place where it is kept.
@@ -303,18 +315,58 @@ impl Context<'_> {
         Ok(self.enter(invocation, Some(firing)).await?.into_value())
     }
 
+    /// Fires an AFTER trigger for one more of many rows. `postponed` has the writes that its earlier
+    /// firings have put off, and must be given to [`Self::make_postponed`] after the last.
+    pub(super) async fn fire_again(
+        &self,
+        firing: &Firing,
+        postponed: &mut Postponed,
+    ) -> Result<(), Failure> {
+        let function = firing.definition().function;
+        let invocation = Invocation::new((function, None), Row::new(), &self.run.catalog)?;
+        let (routine, traits) = (&invocation.routine, &invocation.routine.traits);
+        // A write is made with the role and the settings of its own call.
+        let is_plain =
+            traits.settings.is_empty() && routine.lender().is_none() && self.run.definer.is_none();
+        let work = Entry::Call(invocation, Some(firing));
+        self.enter_with(work, is_plain.then_some(postponed))
+            .await
+            .map(drop)
+    }
+
+    pub(super) async fn make_postponed(&self, postponed: &mut Postponed) -> Result<(), Failure> {
+        match postponed.is_empty() {
+            true => Ok(()),
+            false => self
+                .enter_with(Entry::Postponed, Some(postponed))
+                .await
+                .map(drop),
+        }
+    }
+
     pub(super) async fn call_event_trigger(&self, function: Oid) -> Result<(), Failure> {
         let invocation = Invocation::new((function, None), Row::new(), &self.run.catalog)?;
         self.enter(invocation, None).await.map(drop)
     }
 
-    async fn enter(
-        &self,
+    fn enter<'f>(
+        &'f self,
         invocation: Invocation,
-        firing: Option<&Firing>,
+        firing: Option<&'f Firing>,
+    ) -> impl Future<Output = Result<Rows, Failure>> {
+        self.enter_with(Entry::Call(invocation, firing), None)
+    }
+
+    async fn enter_with(
+        &self,
+        entry: Entry<'_>,
+        mut postponed: Option<&mut Postponed>,
     ) -> Result<Rows, Failure> {
-        let is_volatile =
-            invocation.routine.is_volatile() && !self.session_state.calls.are_confined();
+        let (is_volatile, firing) = match &entry {
+            Entry::Call(invocation, firing) => (invocation.routine.is_volatile(), *firing),
+            Entry::Postponed => (true, None),
+        };
+        let is_volatile = is_volatile && !self.session_state.calls.are_confined();
         if is_volatile {
             self.session_state.effects.note(Effect::CalledVolatile);
         }
@@ -338,9 +390,25 @@ impl Context<'_> {
             sponsor: None,
             just_opened: None,
             templating: None,
+            is_one_of_many: postponed.is_some(),
+            postponed: postponed
+                .as_deref_mut()
+                .map(std::mem::take)
+                .unwrap_or_default(),
         };
         let locks_before = self.session_state.calls.explicit_locks();
-        let outcome = nest.invoke(invocation).await;
+        let mut outcome = match entry {
+            Entry::Call(invocation, _) => nest.invoke(invocation).await,
+            Entry::Postponed => {
+                (nest.settle_postponed().await).map_or_else(|| Ok(Rows::default()), Err)
+            }
+        };
+        if is_volatile && let Err(failure) = outcome {
+            outcome = Err(Box::pin(nest.earliest_failure(failure)).await);
+        }
+        if let Some(postponed) = postponed {
+            *postponed = nest.postponed;
+        }
         if let Some((txn, suspended)) = txn.as_live_mut().zip(suspended) {
             txn.resume_statement(suspended);
         }
@@ -352,6 +420,15 @@ impl Context<'_> {
 }
 
 impl Nest<'_> {
+    /// The error of one of the caller's rows that have not been sent yet, since those came before `failure`.
+    async fn earliest_failure(&mut self, failure: Failure) -> Failure {
+        let is_usable = (self.txn.as_live()).is_some_and(|it| it.check_settled().is_ok());
+        match failure.is_of_data() && is_usable {
+            true => self.catch_up().await.err().unwrap_or(failure),
+            false => failure,
+        }
+    }
+
     fn invoke(&mut self, invocation: Invocation) -> Running<'_, Rows> {
         async move {
             let (routine, variables) = (invocation.routine.clone(), &self.session_state.variables);

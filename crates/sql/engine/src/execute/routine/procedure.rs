@@ -58,6 +58,8 @@ impl Executor {
             sponsor: None,
             just_opened: None,
             templating: None,
+            postponed: Default::default(),
+            is_one_of_many: false,
         }
     }
 

@@ -97,10 +97,20 @@ impl Iterator for IntoRows {
 }
 
 /// Takes the results of a statement in a routine.
-pub(super) struct Collector<'a> {
+pub struct Collector<'a> {
     pub executor: &'a Executor,
     pub session_state: &'a SessionState,
     pub rows: Rows,
+}
+
+impl<'a> Collector<'a> {
+    pub fn new(executor: &'a Executor, session_state: &'a SessionState) -> Self {
+        Self {
+            executor,
+            session_state,
+            rows: Rows::default(),
+        }
+    }
 }
 
 impl RowSink for Collector<'_> {

@@ -127,6 +127,9 @@ impl<'a> Nest<'a> {
         source: &mut Source<'_>,
     ) -> Result<Outcome, Failure> {
         self.just_opened = None;
+        if !planned.is_at_hand {
+            self.make_postponed().await?;
+        }
         self.refuse_if_out_of_place(&planned, source.statement)?;
         let (epoch, mut snapshot) = (self.txn.catalog_epoch(), Snapshot::Present);
         // A routine of an index has no transaction to speak of, and leaves no cursor for later.
@@ -143,7 +146,12 @@ impl<'a> Nest<'a> {
             source.needed = source.needed.for_plan(&planned.plan);
             self.check_blind(&planned.plan, source.needed)?;
             if planned.touches_data || !planned.plan.plan_context.labels.enums.is_empty() {
-                self.catch_up().await?;
+                if !self
+                    .caller
+                    .is_some_and(|it| it.parks_out_of_sight_of(&planned.plan))
+                {
+                    self.catch_up().await?;
+                }
                 if !base::planted!("keep-the-callers-snapshot-in-a-routine") {
                     snapshot = Snapshot::Next;
                 }
@@ -167,6 +175,25 @@ impl<'a> Nest<'a> {
         };
         let mut runner = self.runner(source, first_plan);
         runner.run(snapshot, &mut Nowhere, execute).await
+    }
+
+    /// Runs the statement of `source` with each of these parameters for `planned`. Returns false, with nothing
+    /// done, if they must be run one by one.
+    pub(super) async fn run_batch(
+        &mut self,
+        source: Source<'_>,
+        planned: &Planned,
+        parameters: &[Parameters],
+    ) -> Result<bool, Failure> {
+        let mut runner = self.runner(&source, None);
+        runner.advance_snapshot().await?;
+        let plan = runner.admit().await?.plan;
+        if !Rc::ptr_eq(plan.plan(), &planned.plan) {
+            return Ok(false);
+        }
+        let txn = self.txn.live_mut()?;
+        let batch = (self.executor).run_batch(&plan, parameters, self.session_state, txn);
+        Ok(Box::pin(batch).await?.is_some())
     }
 
     /// For the OPEN of a cursor whose statement [runs at its first fetch](super::Unstarted).
@@ -214,8 +241,9 @@ impl<'a> Nest<'a> {
         }
     }
 
-    /// Has the caller send the changes that it has made so far.
+    /// Makes the writes that it has put off, and has the caller send the changes that it has made so far.
     pub(super) async fn catch_up(&mut self) -> Result<(), Failure> {
+        self.make_postponed().await?;
         let Some(run) = self.caller else {
             return Ok(());
         };

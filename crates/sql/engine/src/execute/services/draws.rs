@@ -17,7 +17,12 @@ pub struct Draws {
     made: Vec<Draw>,
     /// What an earlier run drew, and this one has yet to.
     returned: VecDeque<Draw>,
+    /// What a batch drew that has been undone. Its statements take these as they are run one by one.
+    spares: Vec<Draw>,
 }
+
+/// The draws that were made before a batch began.
+pub struct EarlierDraws(Vec<Draw>);
 
 struct Draw {
     sequence: Rc<Sequence>,
@@ -40,6 +45,15 @@ impl Draws {
     /// used only if their sequence still stands at the position that comes with them: the end of
     /// all that it drew from here on without a break.
     pub fn repeat(&mut self, sequence: &Rc<Sequence>, wanted: u64) -> Option<(Run, Position)> {
+        self.spares.retain(|it| it.run.count_left() > 0);
+        let mut spares = self.spares.iter_mut().filter(|it| it.sequence == *sequence);
+        if let Some(Draw { run: first, .. }) = spares.next() {
+            let last = spares.fold(
+                *first,
+                |last, it| if it.run.follows(last) { it.run } else { last },
+            );
+            return Some((first.split_off(wanted), last.end()));
+        }
         let draw = self.returned.pop_front()?;
         if draw.sequence != *sequence || draw.wanted != wanted {
             // Those that are left would now be out of order.
@@ -57,7 +71,28 @@ impl Draws {
 
     /// Nothing that was drawn since the last [`keep`](Self::keep) has been used after all.
     pub fn take_back(&mut self) {
+        self.forget_spares();
         (self.made.drain(..).rev()).for_each(|draw| self.returned.push_front(draw));
+    }
+
+    pub fn begin_batch(&mut self) -> EarlierDraws {
+        EarlierDraws(std::mem::take(&mut self.made))
+    }
+
+    /// Unless the batch `stands`, what it has drawn becomes spare.
+    pub fn end_batch(&mut self, EarlierDraws(earlier): EarlierDraws, stands: bool) {
+        let own = std::mem::replace(&mut self.made, earlier);
+        match stands {
+            true => self
+                .made
+                .extend(own.into_iter().take(MAX_DRAWS - self.made.len())),
+            false => drop(self.spares.splice(..0, own)),
+        }
+    }
+
+    /// For when a sequence is moved, perhaps to the very place where the spare numbers end.
+    pub fn forget_spares(&mut self) {
+        self.spares.clear();
     }
 
     /// What has been drawn so far may have been used.

@@ -248,6 +248,8 @@ impl Context<'_> {
             super::routine::confined::check_service(service)?;
         } else if self.run.reader.as_ref().is_some_and(Reader::is_early) {
             return Err(Failure::needs_snapshot());
+        } else if let (Some(batch), Service::NextValue) = (self.batch, service) {
+            return Ok(Box::pin(batch.draw(calls)).await);
         } else if self.run.is_speculative() {
             return match service {
                 Service::NextValue => self.next_values_blind(&calls).await,

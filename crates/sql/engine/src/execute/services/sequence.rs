@@ -61,7 +61,10 @@ impl Context<'_> {
     /// A sequence is outside any snapshot, and so is its definition. One that has been altered has a
     /// new counter, which goes on from where the old one stood once its gate was closed. So a number
     /// counts only if that is known not to have happened before it was drawn.
-    pub(super) async fn next_values(&self, calls: &[Row]) -> Result<Vec<Value>, Failure> {
+    pub(in crate::execute) async fn next_values(
+        &self,
+        calls: &[Row],
+    ) -> Result<Vec<Value>, Failure> {
         self.check_fresh().await?;
         let (mut catalog, coordinator) = (self.run.catalog.clone(), &self.executor.coordinator);
         loop {
@@ -301,6 +304,7 @@ impl Services<'_> {
             return Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message).into());
         }
         self.session_state.effects.note(Effect::SetSequence);
+        self.session_state.draws.borrow_mut().forget_spares();
         (self
             .executor
             .coordinator

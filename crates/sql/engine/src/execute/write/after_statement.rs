@@ -83,6 +83,14 @@ impl Context<'_> {
         .await
     }
 
+    /// Ends some of a [batch](crate::execute::batch)'s runs, so that later ones may write the same rows. Returns
+    /// false if they have left anything to be done at the end of their statements.
+    pub(in crate::execute) fn end_wave(&self) -> bool {
+        let it = &mut *self.run.after_statement.borrow_mut();
+        it.touched.clear();
+        it.held_back.is_empty() && it.departures.is_empty() && it.doubtful.is_empty()
+    }
+
     async fn send_held_back(&self) -> Result<(), Failure> {
         let held_back = mem::take(&mut self.run.after_statement.borrow_mut().held_back);
         for (table, batch) in held_back {

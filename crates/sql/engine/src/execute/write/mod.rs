@@ -140,6 +140,9 @@ impl Context<'_> {
     /// Rows are locked in turn: those of an UPDATE or a DELETE by key, and others as they were given.
     /// Applications count on that when they sort a batch, or make both legs of a transfer in one statement.
     async fn make(&self, mut changes: planner::Changes) -> Result<Vec<Written>, TxnError> {
+        if let Some(batch) = self.batch {
+            return Ok(Box::pin(batch.write(changes)).await);
+        }
         let mut txn = self.txn().await;
         let Some(txn) = txn.as_live_mut() else {
             return txn.write(changes).await;

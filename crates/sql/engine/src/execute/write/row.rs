@@ -11,15 +11,15 @@ use std::cell::RefCell;
 use std::mem;
 use std::rc::Rc;
 
-use catalog::Table;
+use catalog::{Table, Use};
 use coordinator::Change;
-use planner::{Batch, Home, Method, NewRow, Target};
+use planner::{Batch, Home, Method, NewRow, Plan, Root, Target};
 use types::{Expr, SqlError, SqlState, Value};
 
 use super::arrivals::Arrivals;
 use super::row_triggers::RowChange;
 use super::{Admitted, Writer};
-use crate::execute::{Context, Row};
+use crate::execute::{Context, Row, Run};
 use crate::{Failure, RowSink};
 
 /// Changes that wait for a routine to look, or for their write to end.
@@ -262,6 +262,33 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
             cx.send(table, batch).await?;
         }
         Ok(())
+    }
+}
+
+impl Run {
+    /// Whether it has parked changes, and a routine's `query` could not tell if they have been sent.
+    pub(in crate::execute) fn parks_out_of_sight_of(&self, query: &Plan) -> bool {
+        let (context, queue) = (&query.plan_context, self.after_statement.borrow());
+        let Some(parked) = &queue.parked else {
+            return false;
+        };
+        let Root::Query(node) = &query.root else {
+            return false;
+        };
+        let root = self
+            .catalog
+            .table(parked.table.root())
+            .unwrap_or(&parked.table);
+        // A trigger's query rests on the definition of `NEW`, but needs a privilege only on what it reads.
+        let reads = |table: &Rc<Table>| {
+            let mut uses = query.permit.needs().uses.iter();
+            uses.any(|it| matches!(it.what, Use::Object(oid, ..) if oid == table.oid))
+        };
+        !(node.has_effects
+            || context.nests_effects()
+            || context.reentry.happens
+            || context.reads_definitions
+            || self.catalog.with_descendants(root).any(reads))
     }
 }
 

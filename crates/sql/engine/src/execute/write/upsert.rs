@@ -68,14 +68,25 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         }
         let (mut proposals, mut bytes) = (Vec::new(), 0);
         for (place, values) in rows.into_iter().enumerate() {
-            let Some(new) = self.admit_new(values).await? else {
-                continue;
+            let new = match self.admit_new(values).await {
+                Ok(Some(new)) => new,
+                Ok(None) => continue,
+                // The error of an earlier row comes before that of this one's trigger.
+                Err(failure)
+                    if self.is_reentrant() && failure.is_of_data() && !proposals.is_empty() =>
+                {
+                    return Box::pin(self.propose(upsert, proposals))
+                        .await
+                        .and(Err(failure));
+                }
+                Err(failure) => return Err(failure),
             };
             bytes += new.row.encoded.len();
             let home = new.home;
             proposals.push(Proposal::new(place, new));
             // Triggers fire in the order of the rows, whatever becomes of each.
-            if self.is_reentrant() && !home.table().triggers.is_empty()
+            if self.cx.run.plan_context.reentry.may_show_order()
+                && !home.table().triggers.is_empty()
                 || bytes >= MAX_PROPOSED_BYTES
                 || proposals.len() >= self.pace.rows
             {

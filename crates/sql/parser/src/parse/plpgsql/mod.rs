@@ -78,7 +78,13 @@ pub fn parse_plpgsql(text: &str, heading: &Heading<'_>) -> Parsed<Program> {
     if !reader.peek().is_empty() {
         return Err(reader.unexpected());
     }
+    // A name that is spelled with escapes could be either.
+    let folded = text.to_ascii_lowercase();
+    let may_read_row_count = ["found", "row_count", "u&\""]
+        .iter()
+        .any(|it| folded.contains(it));
     Ok(Program {
+        may_read_row_count,
         body,
         variables: reader.variables,
         names: reader.names,

@@ -53,7 +53,10 @@ impl<'i> Interpreter<'i, '_> {
         let session_state = self.nest.session_state;
         let (saved, depth) = (session_state.save(), self.nest.txn.savepoints());
         self.nest.txn.set_savepoint();
-        let (handler, failure) = match self.steps(&block.body).await {
+        self.guards += 1;
+        let outcome = self.steps(&block.body).await;
+        self.guards -= 1;
+        let (handler, failure) = match outcome {
             Err(failure)
                 if let Some(handler) = block.handlers.iter().find(|it| catches(it, &failure))
                     && !(session_state.calls.are_confined() && is_breach(&failure.error))

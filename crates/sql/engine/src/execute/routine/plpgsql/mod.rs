@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use binder::ValueType;
 use catalog::Catalog;
 use futures_lite::FutureExt as _;
-use parser::ast::plpgsql::{Action, Choice, Jump, Program, Slot, Step};
+use parser::ast::plpgsql::{Action, Choice, Command, Jump, Program, Slot, Step};
 use types::{SqlError, SqlState};
 
 use super::cache::Site;
@@ -42,6 +42,10 @@ struct Interpreter<'i, 'n> {
     handling: Vec<Failure>,
     /// Whether the error that is on its way out says already where in this body it arose.
     is_error_placed: bool,
+    /// How many loops are around the running statement.
+    loops: usize,
+    /// How many blocks around it would catch its error.
+    guards: usize,
 }
 
 /// Where to go after a statement.
@@ -71,10 +75,16 @@ pub(super) async fn run(
         results: Rows::default(),
         handling: Vec::new(),
         is_error_placed: false,
+        loops: 0,
+        guards: 0,
     };
     interpreter.take_arguments()?;
-    let flow = interpreter.block(&program.body).await?;
-    if !matches!(flow, Flow::Return) {
+    let mut flow = interpreter.block(&program.body).await;
+    let may_leave_writes = interpreter.nest.is_one_of_many && matches!(flow, Ok(Flow::Return));
+    if !may_leave_writes && !interpreter.nest.postponed.is_empty() {
+        flow = Box::pin(interpreter.settle_postponed(flow)).await;
+    }
+    if !matches!(flow?, Flow::Return) {
         let outcome = interpreter.leave(None).await;
         outcome.map_err(|it| in_context(it, interpreter.name()))?;
     }
@@ -114,6 +124,15 @@ impl<'i> Interpreter<'i, '_> {
         }
     }
 
+    /// Makes the writes that have been put off. If one fails, that replaces the `outcome` of what followed it.
+    async fn settle_postponed<T>(&mut self, outcome: Result<T, Failure>) -> Result<T, Failure> {
+        let Some(failure) = self.nest.settle_postponed().await else {
+            return outcome;
+        };
+        self.is_error_placed = true;
+        Err(failure)
+    }
+
     fn steps(&mut self, steps: &'i [Step]) -> Running<'_, Flow<'i>> {
         async move {
             // Even an empty loop can be cancelled.
@@ -138,10 +157,24 @@ impl<'i> Interpreter<'i, '_> {
     }
 
     async fn step(&mut self, step: &'i Step) -> Result<Flow<'i>, Failure> {
+        // These do more than run SQL and compute.
+        if let Action::Raise(_)
+        | Action::Open(..)
+        | Action::Fetch(..)
+        | Action::Close(_)
+        | Action::End { .. } = step.action
+        {
+            self.nest.make_postponed().await?;
+        }
         match &step.action {
             Action::Block(block) => return Box::pin(self.block(block)).await,
             Action::Choose(choice) => return self.choose(choice).await,
-            Action::Loop(it) => return Box::pin(self.repeat(it)).await,
+            Action::Loop(it) => {
+                self.loops += 1;
+                let flow = Box::pin(self.repeat(it)).await;
+                self.loops -= 1;
+                return flow;
+            }
             Action::Exit(jump) => return self.jump(jump, Flow::Exit).await,
             Action::Continue(jump) => return self.jump(jump, Flow::Continue).await,
             Action::Return(value) => {
@@ -152,6 +185,9 @@ impl<'i> Interpreter<'i, '_> {
             }
             Action::Assign(target, value) => self.assign_expression(target, value).await?,
             Action::Perform(query) => self.perform(query).await?,
+            Action::Run(Command::Static(sql), None)
+                if (self.loops > 0 || self.nest.is_one_of_many)
+                    && Box::pin(self.postpone(sql, step)).await? => {}
             Action::Run(command, into) => self.run_command(command, into.as_ref()).await?,
             Action::ReturnNext(value) => Box::pin(self.add_result(value.as_ref())).await?,
             Action::ReturnQuery(command) => Box::pin(self.return_query(command)).await?,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use binder::{Environment, ValueType, VariableName};
 use catalog::Namespace;
 use parser::ast::Statement;
-use parser::ast::plpgsql::{Command, Into, Name, Program, Slot, Sql};
+use parser::ast::plpgsql::{Command, Into, Name, Program, Slot, Sql, Step};
 use types::{Collation, SqlError, SqlState, Type, Value};
 
 use super::super::source::Needed;
@@ -14,6 +14,7 @@ use crate::execute::firing::Firing;
 use crate::execute::routine::cache::{Code, Compiled};
 use crate::execute::routine::convert::{Typed, full_type};
 use crate::execute::routine::outcome::Outcome;
+use crate::execute::routine::postponed::Origin;
 use crate::execute::routine::source::{Source, numbered};
 use crate::execute::routine::{Variable, in_context};
 use crate::{CommandTag, Failure};
@@ -146,6 +147,56 @@ impl Interpreter<'_, '_> {
                 true => failure,
                 false => in_context(failure, format!("SQL statement \"{}\"", sql.text)),
             })
+    }
+
+    /// [Puts off](crate::execute::routine::postponed) a write, if it can. False, with nothing done, if not.
+    pub(super) async fn postpone(&mut self, sql: &Sql, step: &Step) -> Result<bool, Failure> {
+        // A handler would see from the variables how far the routine had got.
+        if self.program.may_read_row_count || self.guards > 0 {
+            return Ok(false);
+        }
+        let (planned, parameters) = {
+            let variables = &self.variables;
+            let source = Source {
+                statement: Some(&sql.statement),
+                site: &self.sites[sql.site],
+                variables,
+                bind: &binder_of(
+                    sql,
+                    (self.program, variables, self.found),
+                    self.nest.firing,
+                    (self.nest.collation, &self.own_collations),
+                ),
+                wanted: usize::MAX,
+                needed: Needed::Never,
+            };
+            let Some(planned) = self.nest.plan_to_postpone(source).await else {
+                return Ok(false);
+            };
+            let parameters = source.parameters_for(&planned)?;
+            (planned, parameters)
+        };
+        if !self.nest.is_postponing(&planned) {
+            // Making the writes of another statement may bring a later catalog than this was planned in.
+            if !self.nest.postponed.is_empty() {
+                return Ok(false);
+            }
+            let origin = Origin {
+                statement: sql.statement.clone(),
+                environment: self.environment_of(sql),
+                context: [
+                    format!("SQL statement \"{}\"", sql.text),
+                    format!(
+                        "{} line {} at {}",
+                        self.name(),
+                        step.line,
+                        step.action.name()
+                    ),
+                ],
+            };
+            self.nest.start_postponing(planned, origin);
+        }
+        self.nest.postpone(parameters).await.map(|()| true)
     }
 
     /// Runs `a := a || element` without copying the array. False, with nothing done, if `sql` is anything else.

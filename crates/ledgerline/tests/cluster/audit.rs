@@ -100,6 +100,26 @@ async fn statements_are_audited_by_kind_without_their_literals_wherever_they_hid
     assert!(lines(&cluster, "ledgerline").is_empty());
 }
 
+/// Another session has first planned the same statement, with its call inlined.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_statements_of_a_simple_function_and_of_a_loop_are_audited() {
+    let total = "CREATE FUNCTION total() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT sum(balance) FROM accounts'";
+    let cluster = start(total).await;
+    let mut chief = log_in(&cluster, "chief", "");
+    for statement in [
+        "SELECT total()",
+        "SET pgaudit.log = 'read, write'",
+        "SELECT total()",
+        "DO 'BEGIN FOR n IN 1..9 LOOP DELETE FROM accounts WHERE id = n; END LOOP; END'",
+    ] {
+        chief.run(statement);
+    }
+    let logged = statements(&cluster, "chief");
+    let count = |line: &str| logged.iter().filter(|it| *it == line).count();
+    assert_eq!(count("read | SELECT | public.accounts"), 1, "{logged:?}");
+    assert_eq!(count("write | DELETE | public.accounts"), 9, "{logged:?}");
+}
+
 /// A batch follows templates. One of its members overdraws, so it is refused and run again in parts.
 #[tokio::test(flavor = "multi_thread")]
 async fn each_statement_of_a_pipeline_is_audited_once_though_it_is_retried_unseen() {

@@ -26,6 +26,8 @@ pub struct Outlook {
     pub style: Arc<str>,
     /// Temporary objects may hide permanent ones, so a session that has any shares no plan with one that has none.
     pub has_temporary: bool,
+    /// The audit log shows the statements of a function, so no call is inlined for a session that is audited.
+    pub is_audited: bool,
 }
 
 /// The ways in which one statement has been planned lately.

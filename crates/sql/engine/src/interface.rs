@@ -95,6 +95,7 @@ impl SessionState {
             search_path: self.variables.search_path().into(),
             style: self.variables.style_name(),
             has_temporary: self.draft.borrow().has_temporary(),
+            is_audited: self.is_audited(),
         }
     }
 

@@ -125,7 +125,8 @@ impl Engine {
             return Ok(plan);
         }
         let names = self.executor.names(session_state, txn).await?;
-        let (plan, bytes) = growth_of(|| plan_afresh(prepared, &prepared.declared, &names, txn));
+        let (plan, bytes) =
+            growth_of(|| plan_afresh(prepared, &prepared.declared, &names, (session_state, txn)));
         let (plan, mut charge) = (plan?, self.memory().room_for_plans().charge());
         let scope = session_state.variables.scope(session_state.database_oid).0;
         self.recorder()
@@ -200,7 +201,12 @@ impl Engine {
             let Style { zone, dates, .. } = Style::named(&preparation.style)?;
             (names.zone, names.dates, names.now) = (zone, dates, Some(preparation.now));
         }
-        let plan = plan_afresh(invocation.prepared, &declared, &names, txn)?;
+        let plan = plan_afresh(
+            invocation.prepared,
+            &declared,
+            &names,
+            (invocation.session_state, txn),
+        )?;
         // A COPY tells its client of its columns each time that it runs.
         let is_copy = matches!(invocation.prepared.statement(), Statement::CopyOut(_));
         if !is_copy && !have_one_shape(&plan.description, described) {
@@ -214,10 +220,13 @@ fn plan_afresh(
     prepared: &Prepared,
     declared: &[Option<Type>],
     names: &Namespace,
-    txn: &dyn Txn,
+    (session_state, txn): (&SessionState, &dyn Txn),
 ) -> Result<Rc<Plan>, Failure> {
-    let bound = binder::bind(prepared.statement(), names, declared, prepared.inference)?;
-    let mut plan = plan(binder::inline_calls(bound, names), &names.catalog)?;
+    let mut bound = binder::bind(prepared.statement(), names, declared, prepared.inference)?;
+    if !session_state.is_audited() {
+        bound = binder::inline_calls(bound, names);
+    }
+    let mut plan = plan(bound, &names.catalog)?;
     // A keeper's plans are shared with nobody.
     if plan
         .gates()

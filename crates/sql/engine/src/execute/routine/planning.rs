@@ -57,7 +57,7 @@ impl Nest<'_> {
             let names = self.session_state.names_in(catalog.clone());
             let mut bound = (source.bind)(source.statement, &names)?;
             // The calls of an aggregate, a conversion or an index's function are made with other rights.
-            if source.statement.is_some() && !is_confined {
+            if source.statement.is_some() && !is_confined && !outlook.is_audited {
                 bound = binder::inline_calls(bound, &names);
             }
             let found = bound.permit.needs().resolved.keys().copied();

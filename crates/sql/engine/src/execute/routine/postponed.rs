@@ -58,7 +58,8 @@ impl Nest<'_> {
         use Statement::{Delete, Insert, Update};
         let may_postpone = matches!(source.statement, Some(Insert(_) | Update(_) | Delete(_)))
             && self.txn.as_live().is_some()
-            && self.sight.is_none();
+            && self.sight.is_none()
+            && !self.session_state.is_audited();
         may_postpone.then_some(())?;
         // A failure to plan is met again when it is run.
         let planned = self.plan(source).await.ok()?;

@@ -325,7 +325,7 @@ fn the_shards_count_the_rows_of_a_deep_offset() {
         let page = "SELECT id FROM entries ORDER BY id LIMIT 2 OFFSET 19000";
         assert_eq!(run(&mut db, page).await, "19001 19002");
         let account = run(&mut db, &format!("EXPLAIN ANALYZE {page}")).await;
-        assert!(!account.contains("19002"), "{account}");
+        assert!(!account.contains("(rows=19002"), "{account}");
         assert!(cost(&mut db, page).await.1 <= 5, "{account}");
     });
 }

@@ -248,8 +248,6 @@ impl Context<'_> {
             super::routine::confined::check_service(service)?;
         } else if self.run.reader.as_ref().is_some_and(Reader::is_early) {
             return Err(Failure::needs_snapshot());
-        } else if let (Some(batch), Service::NextValue) = (self.batch, service) {
-            return Ok(Box::pin(batch.draw(calls)).await);
         } else if self.run.is_speculative() {
             return match service {
                 Service::NextValue => self.next_values_blind(&calls).await,
@@ -298,13 +296,18 @@ impl Context<'_> {
                 let answer = |call: &Row| sleep_seconds(&call[0]).map(|_| advisory::void());
                 Ok(calls.iter().map(|call| answer(call).into()).collect())
             }
-            Service::NextValue => {
-                self.services().fix_serializable_snapshot();
-                self.next_values(&calls).await
-            }
+            Service::NextValue => self.draw_numbers(calls).await,
             Service::SetValue => self.set_values(&calls).await,
 
             _ => Err(unanswered().into()),
+        }
+    }
+
+    async fn draw_numbers(&self, calls: Vec<Row>) -> Result<Vec<Value>, Failure> {
+        self.services().fix_serializable_snapshot();
+        match self.batch {
+            Some(batch) => Ok(Box::pin(batch.draw(calls)).await),
+            None => self.next_values(&calls).await,
         }
     }
 

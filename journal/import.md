@@ -28,3 +28,31 @@ Deleting 5,000 of 200,000 rows took 62 ms by `key = ANY (array)` and 372 ms by a
 
 `session_replication_role` is part of a plan's outlook, and the planner leaves out the triggers and foreign keys that will not fire. Deciding at run time would have been a smaller change,
 but a table with any `BEFORE` row trigger would then have been written a row at a time.
+
+## Measurements
+
+The source had a million accounts and nine million transfers, with two primary keys and one more index: 932 MB. The cluster had three data nodes and two coordinators, was built without LTO, and shared 32 cores with
+the source and with compilers. So only the ratios mean much. The import keeps its indexes up as it copies, and `pg_restore` builds them afterwards.
+
+| run | `pg_restore -j4` | `import run`, until the cluster could be read | ratio |
+|---|---|---|---|
+| with two foreign keys, at a load average of 50 to 70 | 29.1 s | 32.4 s | 1.1. It is 1.4 with the cutover's check of those keys, at 3.8 s each |
+| with none, at 70 to 90 | 16.9 s | 38.8 s | **2.3** |
+| with none, and the compilers paused | 13.4 s | 14.4 s | 1.1 |
+
+At 5,000 transfers a second the cluster stayed 0.2 to 0.3 s behind. `verify` compared the ten million rows in 11 s meanwhile. The cutover paused writes for 0.47 s, in one run. The highest rate that can be followed was not measured.
+
+## What went wrong
+
+- **A delete of 32,000 keys ran for minutes.** To give an unused parameter a type, it had the condition `$1::bigint[] IS NOT NULL`, which the plan kept as a filter on each row. Without that it took 0.45 s.
+  The likely cause, which was not traced, is that the whole array went to the shard with every key.
+- **Checking two foreign keys took 128 s.** The query had `LIMIT 1`, so the planner expected an early match and looked up each of nine million parents. With `min` it is a hash join, and one key took 3.8 s.
+- **400 sequences paused writes for 4.9 s**, since each `setval` is a commit of about 10 ms. They are now set before the pause, which sets only those that have moved since.
+- **Dropping a tokio-postgres client does not close its socket** while a query is outstanding. A cutover that had timed out would have kept its locks on the source, and so blocked its own undo. `Session` closes it.
+- `CONNECTION LIMIT 0` was to keep applications out of a half-copied database, but the cluster has no such limit on a database. `CONNECT` is revoked instead.
+
+## What is still in the way
+
+- The schema is made twice, once to check it, at about 17 ms a statement on a busy machine: 50 s and then 43 s for 400 tables.
+- One connection applies all changes, and one thread carries the whole copy.
+- A change of schema costs the whole import, even if it only adds a partition.

@@ -12,10 +12,11 @@ use tokio_postgres::Client;
 
 use crate::definitions::Definitions;
 use crate::dump::{self, Stage};
+use crate::sequences::SequenceCopier;
 use crate::state::{self, Lock, Phase, Sides, State};
-use crate::{Import, database, guard, removal, sequences, sql, way_back};
+use crate::{Import, database, guard, removal, sql, way_back};
 
-/// Writes are stopped only once `run` has taken no longer than this to catch up, or has often failed to.
+/// Writes are stopped only once the rows and the sequences have caught up within this, or have often failed to.
 const SHORT_LAG: Duration = Duration::from_secs(1);
 const CATCH_UPS: usize = 20;
 /// With the pauses between them, these last for about half a minute.
@@ -82,6 +83,15 @@ impl Import<'_> {
     async fn switch(&self, sides: &Sides, options: &CutoverOptions) -> Result<Duration> {
         let definitions = Definitions::stored(&sides.cluster).await?;
         self.prepare(sides, &definitions, options).await?;
+        let mut sequences = SequenceCopier::default();
+        for _ in 0..CATCH_UPS {
+            let began = Instant::now();
+            sequences.copy(&sides.source, &sides.cluster).await?;
+            sides.catch_up().await?;
+            if began.elapsed() <= SHORT_LAG {
+                break;
+            }
+        }
         let (
             Sides {
                 source,
@@ -99,7 +109,7 @@ impl Import<'_> {
             guard::close_source(source, &evictor, options.longest_pause).await?;
             sides.catch_up().await?;
             definitions.check(state, source).await?;
-            sequences::copy(source, cluster).await?;
+            sequences.copy(source, cluster).await?;
             if options.way_back.is_some() {
                 way_back::start(state, cluster).await?;
             }
@@ -147,13 +157,6 @@ impl Import<'_> {
         if let Some(parameters) = &options.way_back {
             self.tell("subscribing the source to the cluster");
             self.prepare_way_back(sides, parameters).await?;
-        }
-        for _ in 0..CATCH_UPS {
-            let began = Instant::now();
-            sides.catch_up().await?;
-            if began.elapsed() <= SHORT_LAG {
-                break;
-            }
         }
         Ok(())
     }
@@ -234,7 +237,7 @@ impl Import<'_> {
         if state.phase != Phase::Returned {
             way_back::check_schemas(&sides).await?;
             way_back::drain(&sides).await?;
-            sequences::copy(cluster, source).await?;
+            SequenceCopier::default().copy(cluster, source).await?;
             state::still(Phase::Returning.advance(Phase::Returned, cluster).await?)?;
         }
         self.open_source(source).await?;
@@ -258,9 +261,10 @@ impl Import<'_> {
 }
 
 /// Rows were written with foreign keys off. Each query sees the source as it was at some commit.
+/// With a `LIMIT` in place of `min`, the cluster would expect an early match, and look up every parent.
 async fn check_foreign_keys(source: &Client, cluster: &Client) -> Result<()> {
     let queries = format!(
-        "SELECT k.conname, k.conrelid::regclass, format('SELECT ROW(%s) FROM %s c WHERE %s AND NOT EXISTS (SELECT FROM %s p WHERE %s) LIMIT 1',
+        "SELECT k.conname, k.conrelid::regclass, format('SELECT min(ROW(%s)::text) FROM %s c WHERE %s AND NOT EXISTS (SELECT FROM %s p WHERE %s)',
            string_agg(format('c.%I', a.attname), ', '), k.conrelid::regclass, string_agg(format('c.%I IS NOT NULL', a.attname), ' AND '),
            k.confrelid::regclass, string_agg(format('p.%I OPERATOR(%s.=) c.%I', b.attname, o.oprnamespace::regnamespace, a.attname), ' AND '))
          FROM pg_constraint k CROSS JOIN unnest(k.conkey, k.confkey, k.conpfeqop) pair (child, parent, operator)
@@ -276,7 +280,7 @@ async fn check_foreign_keys(source: &Client, cluster: &Client) -> Result<()> {
         let orphans = sql::texts(cluster, key.text(2))
             .await
             .with_context(|| format!("cannot check the foreign key {name}"))?;
-        if let Some(orphan) = orphans.first() {
+        if let Some(orphan) = orphans.first().filter(|it| !it.is_empty()) {
             bail!(
                 "a row of {table} breaks the foreign key {name}, with the values {orphan}\nhint: fix or delete it on the source"
             );

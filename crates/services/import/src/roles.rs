@@ -40,6 +40,11 @@ pub async fn copy(source: &Client, cluster: &Client) -> Result<Vec<Finding>> {
         if sees_passwords { "pg_authid" } else { "pg_roles" }
     );
     let present = sql::texts(cluster, "SELECT rolname FROM pg_roles").await?;
+    let expiring = sql::texts(
+        cluster,
+        "SELECT rolname FROM pg_roles WHERE rolvaliduntil IS NOT NULL",
+    )
+    .await?;
     let mut gone = made(cluster).await?;
     let (mut kept, mut without_password) = (Vec::new(), Vec::new());
     for role in sql::rows(source, &query).await? {
@@ -58,7 +63,11 @@ pub async fn copy(source: &Client, cluster: &Client) -> Result<Vec<Finding>> {
         let statements = format!(
             "{verb} ROLE {} {}; INSERT INTO ledgerline_import.roles VALUES ({}) ON CONFLICT DO NOTHING",
             identifier(name),
-            options(&role, password == verifier),
+            options(
+                &role,
+                password == verifier,
+                expiring.iter().any(|it| it == name).then_some("infinity")
+            ),
             literal(name)
         );
         cluster
@@ -81,12 +90,13 @@ pub async fn copy(source: &Client, cluster: &Client) -> Result<Vec<Finding>> {
     Ok(findings)
 }
 
-fn options(role: &sql::Row, sets_password: bool) -> String {
+/// `no_expiry` is what undoes an expiry that the source no longer has.
+fn options(role: &sql::Row, sets_password: bool, no_expiry: Option<&str>) -> String {
     let attribute =
         |(column, name)| format!("{}{name}", if role.is_true(column) { "" } else { "NO" });
     let mut options = sql::list(ATTRIBUTES.into_iter().enumerate().map(attribute), " ");
     options += &format!(" CONNECTION LIMIT {}", role.text(8));
-    if let Some(time) = role.optional(9) {
+    if let Some(time) = role.optional(9).or(no_expiry) {
         options += &format!(" VALID UNTIL {}", literal(time));
     }
     if sets_password {

@@ -14,10 +14,11 @@ use crate::dump::{self, Stage};
 use crate::feed::Feed;
 use crate::follow::Follower;
 use crate::retry::Transient;
+use crate::sequences::SequenceCopier;
 use crate::sql::{self, literal};
 use crate::state::{self, Lock, Phase, Sides, State};
 use crate::tables::{self, Table};
-use crate::{Import, Lsn, copy, database, guard, roles, sequences};
+use crate::{Import, Lsn, copy, database, guard, roles};
 
 /// The schema is compared this often, or less if that would keep a connection busy for a tenth of the time.
 const WATCH_EVERY: Duration = Duration::from_secs(1);
@@ -96,9 +97,6 @@ impl Import<'_> {
         *has_held_lock = true;
         State::update(&cluster, "failure = NULL").await?;
         let Err(error) = self.copy_and_follow(&mut sides).await;
-        if crate::retry::is_transient(&error) {
-            return Err(error);
-        }
         // The cutover drops the slot and the publication, which is no failure.
         drop(sides.cluster);
         if State::read(&cluster)
@@ -106,6 +104,9 @@ impl Import<'_> {
             .is_ok_and(|it| it.phase == Phase::Open)
         {
             return Ok(());
+        }
+        if crate::retry::is_transient(&error) {
+            return Err(error);
         }
         let _only_for_status = State::update(
             &cluster,
@@ -179,7 +180,7 @@ impl Import<'_> {
             source, cluster, ..
         }: &Sides,
     ) -> Result<()> {
-        sequences::copy(source, cluster).await?;
+        SequenceCopier::default().copy(source, cluster).await?;
         database::refresh_views(source, cluster).await?;
         cluster.batch_execute("BEGIN").await?;
         state::still(Phase::Copying.advance(Phase::Following, cluster).await?)?;

@@ -40,6 +40,16 @@ The decision was the largest wait, at over four syncs. About 450 µs of it passe
 
 Sharing timestamps gains `interactive` nothing beyond the noise, since the data nodes then become its limit. It is what the point read gains by.
 
+At first any two threads that were calling used it. A later race showed what that cost a few clients, so it now takes five:
+
+| thousands a second | without | with it | the same when no thread polls |
+|---|---|---|---|
+| point read, 4 | 27.5 | 25.0 | 8.1; 7.7 |
+| point read, 16 | 72.9 | 89.2 | 26.1; 26.3 |
+| `interactive`, 4, beside another program's writes to the disk | 1.9 | 2.0 | 1.5; 1.3 |
+| `interactive`, 16, likewise | 7.2 | 8.8 | 5.0; from 1.2 to 5.3 |
+| `interactive`, 64 | 18.2 | 22.9 | |
+
 - **A forwarded batch asks for few spare names.** Each batch used to bring 4,096, and timestamps are nanoseconds. The oracle's speed had bounded their number, and with gateways it no longer would:
   a few busy coordinators could have driven timestamps ahead of the clock.
 - **The spacing needs no timer.** Each call that joins a batch looks at the clock, and the timer remains for when none does.

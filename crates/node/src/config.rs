@@ -33,6 +33,9 @@ pub struct Settings {
     pub threads: NonZeroU8,
     /// With more data nodes than this, a coordinator reaches them through relays.
     pub direct_peers: usize,
+    /// While this many of a coordinator's threads are calling the oracle, they share a [`oracle::Gateway`].
+    /// Four clients lose up to a tenth by it, and sixteen gain a fifth: see journal/oracle-gateway.md.
+    pub gateway_crowd: usize,
     pub replica: multiraft::Settings,
     pub oracle: oracle::Settings,
     pub placement: placement::Settings,
@@ -48,6 +51,7 @@ impl Default for Settings {
         Self {
             threads: NonZeroU8::MIN,
             direct_peers: 128,
+            gateway_crowd: 5,
             replica: Default::default(),
             oracle: Default::default(),
             placement: Default::default(),

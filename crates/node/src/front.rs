@@ -1,7 +1,7 @@
 //! A coordinator's threads. The first speaks for the node, and serves clients only if it is alone.
 //! Each of the others has its own sessions, plans and links, and starts when it is given a client.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -51,6 +51,8 @@ struct State {
     threads: RefCell<Vec<(Mailbox<Service>, Headcount)>>,
     feed_threads: RefCell<Vec<(Mailbox<Service>, Headcount)>>,
     queues: RefCell<Vec<Mailbox<(Host, CommitQueue)>>>,
+    /// How many there are of both kinds that serve clients.
+    started_threads: Cell<usize>,
     gateway: Gateway,
     /// Until the gateway's thread has started.
     gateway_inbox: RefCell<Option<GatewayInbox>>,
@@ -104,7 +106,7 @@ impl Front {
         shared.statistics.serve(server);
         let oracle = shared.oracle(host, links, &placement);
         let coordinator = new_coordinator(host, links, &placement, oracle);
-        let (gateway, gateway_inbox) = Gateway::open();
+        let (gateway, gateway_inbox) = Gateway::open(shared.settings.gateway_crowd);
         let slowness = Slowness::serve(host, links, server, placement.clone());
         let front = Self(Rc::new(State {
             service: shared.service(host, links, coordinator.clone(), placement.clone()),
@@ -116,6 +118,7 @@ impl Front {
             threads: RefCell::default(),
             feed_threads: RefCell::default(),
             queues: RefCell::default(),
+            started_threads: Cell::default(),
             gateway,
             gateway_inbox: Some(gateway_inbox).into(),
         }));
@@ -188,9 +191,9 @@ impl Front {
             ..
         } = &*self.0;
         let parts = || (shared.clone(), Feed::open(host, placement));
-        // A gateway is used only by several threads together, and each thread starts with a commit queue.
-        let is_first = queues.borrow().is_empty();
-        if let Some(inbox) = self.0.gateway_inbox.borrow_mut().take_if(|_| !is_first) {
+        self.0.started_threads.update(|count| count + 1);
+        let may_crowd = self.0.started_threads.get() >= shared.settings.gateway_crowd;
+        if let Some(inbox) = self.0.gateway_inbox.borrow_mut().take_if(|_| may_crowd) {
             let (shared, map) = parts();
             host.start_thread("gateway", move |host| {
                 let (links, placement) = shared.connect(&host, &map);

@@ -222,6 +222,8 @@ pub fn draw_threads(random: &Random) -> NonZeroU8 {
 /// Each node has its own number of threads. Now and then one keeps its whole log, though its peers cut theirs.
 pub fn vary_node(random: &Random, settings: &mut Settings) {
     settings.threads = draw_threads(random);
+    // A simulated coordinator has too few threads for production's crowd.
+    settings.gateway_crowd = 2;
     if random.chance(0.25) {
         settings.replica.log_tail_bytes = usize::MAX / 2;
         settings.replica.flush_every_bytes = usize::MAX / 2;
@@ -250,6 +252,7 @@ fn draw_settings(random: &Random) -> Settings {
         oracle,
         threads: _,
         direct_peers: _,
+        gateway_crowd: _,
         placement: _,
         rows: _,
         shard,

@@ -66,6 +66,7 @@ fn draw_layout(random: &Random) -> Layout {
     };
     let settings = &mut layout.settings;
     settings.threads = crate::scenario::draw_threads(random);
+    settings.gateway_crowd = 2;
     let (shard, replica) = (&mut settings.shard, &mut settings.replica);
     shard.spill_bytes = random.pick(&[shard.spill_bytes, 16, 700]);
     shard.page_rows = random.pick(&[shard.page_rows, 10]);

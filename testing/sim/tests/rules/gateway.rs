@@ -14,7 +14,7 @@ use crate::stage::{Bank, SECOND, tell, tell_catching, tell_with};
 
 /// The clients of four threads that have a gateway. All but the first of them to make a batch forward it.
 fn threads(bank: &Bank) -> [Client; 4] {
-    let (gateway, inbox) = Gateway::open();
+    let (gateway, inbox) = Gateway::open(2);
     (bank.cluster.host()).spawn(client(bank).serve_gateway(inbox));
     let threads = [(); 4].map(|()| client(bank));
     (threads.iter()).for_each(|it| it.use_gateway(gateway.clone()));

@@ -93,6 +93,7 @@ fn a_write_that_has_missed_a_new_index_is_not_looked_for_in_it() {
 fn a_missing_table_is_a_conflict_only_if_that_table_has_been_created_since() {
     for (created, expected) in [("another", "42P01"), ("wanted", "40001")] {
         tell(SCHEMA, async |pair| {
+            pair.second("RESET default_transaction_isolation").await;
             pair.second("BEGIN; SELECT ledgerline.snapshot_timestamp()")
                 .await;
             pair.second("INSERT INTO t VALUES (9, 9)").await;

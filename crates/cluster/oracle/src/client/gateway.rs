@@ -8,8 +8,9 @@
 //!
 //! A batch costs its sender and the oracles four to six packets, whatever it holds. A thread with a few
 //! clients has only a call or two for each, so a dozen such threads keep the primary busy with packets.
-//! While several threads are calling, each therefore *forwards* its batches to one more thread, whose own
-//! [`Client`] adds them to the batch that it is gathering. A lone thread saves the two hand-offs, and sends its own.
+//! While a *crowd* of threads is calling, each therefore *forwards* its batches to one more thread, whose own
+//! [`Client`] adds them to the batch that it is gathering. Fewer threads would seldom share a batch, so they
+//! save the two hand-offs, and send their own.
 //!
 //! A forwarded batch reaches the oracle later than it was made, just as one that the network has delayed.
 //! So no call is answered by a request that left before it. See journal/oracle-gateway.md.
@@ -24,7 +25,7 @@ use super::decisions::{Appended, Appends};
 use super::{Client, State, Unavailable};
 use crate::protocol::{Grant, Share};
 
-/// Threads forward their batches for this long after two of them have made one within this long.
+/// Threads forward their batches for this long after a crowd of them have each made one within this long.
 const CROWDED_WITHIN: Duration = Duration::from_millis(1);
 
 /// The way to a coordinator's gateway thread.
@@ -44,12 +45,13 @@ pub(super) struct Member {
     number: usize,
 }
 
-/// Tells whether several threads are making batches.
+/// Tells whether a crowd of threads is making batches.
 #[derive(Default)]
 struct Traffic {
-    members: usize,
-    /// Which member made the last batch, and when.
-    last_batch: Option<(usize, Instant)>,
+    /// How many threads make a crowd.
+    crowd: usize,
+    /// For each member, until when it counts as making batches.
+    active_until: Vec<Instant>,
     crowded_until: Instant,
 }
 
@@ -66,8 +68,10 @@ enum Forwarded {
 type Responder<T> = oneshot::Sender<(Result<T, Unavailable>, Address)>;
 
 impl Gateway {
-    pub fn open() -> (Self, GatewayInbox) {
-        let ((batches, inbox), traffic) = (mpsc::unbounded_channel(), Arc::default());
+    /// Nothing comes to the inbox until `crowd` clients use the gateway.
+    pub fn open(crowd: usize) -> (Self, GatewayInbox) {
+        let (batches, inbox) = mpsc::unbounded_channel();
+        let traffic = Arc::new(Mutex::new(Traffic::new(crowd)));
         (Self { batches, traffic }, GatewayInbox(inbox))
     }
 
@@ -77,10 +81,23 @@ impl Gateway {
 }
 
 impl Traffic {
+    fn new(crowd: usize) -> Self {
+        Self {
+            crowd,
+            ..Self::default()
+        }
+    }
+
+    /// Returns its number.
+    fn add_member(&mut self) -> usize {
+        self.active_until.push(Instant::default());
+        self.active_until.len() - 1
+    }
+
     /// Returns whether the batch should be forwarded.
     fn note_batch(&mut self, member: usize, now: Instant) -> bool {
-        let is_rival = |(other, then)| other != member && now < then + CROWDED_WITHIN;
-        if (self.last_batch.replace((member, now))).is_some_and(is_rival) {
+        self.active_until[member] = now + CROWDED_WITHIN;
+        if self.active_until.iter().filter(|it| now < **it).count() >= self.crowd {
             self.crowded_until = now + CROWDED_WITHIN;
         }
         now < self.crowded_until
@@ -88,12 +105,9 @@ impl Traffic {
 }
 
 impl Client {
-    /// From now on, forwards its batches while other clients of `gateway` are making them too.
+    /// From now on, forwards its batches while a crowd of the clients of `gateway` are making them.
     pub fn use_gateway(&self, gateway: Gateway) {
-        let number = gateway.with_traffic(|traffic| {
-            traffic.members += 1;
-            traffic.members
-        });
+        let number = gateway.with_traffic(Traffic::add_member);
         let member = Member { gateway, number };
         assert!(self.0.gateway.set(member).is_ok(), "it is set once");
     }
@@ -177,18 +191,22 @@ impl State {
 mod tests {
     use super::*;
 
-    /// Which of these batches are forwarded. Each is a member's number, and a time in microseconds.
+    /// Which of these batches are forwarded. Three make a crowd. Each is a member's number, and a time in microseconds.
     fn forwarded<const N: usize>(batches: [(usize, u64); N]) -> [bool; N] {
-        let mut traffic = Traffic::default();
+        let mut traffic = Traffic::new(3);
+        assert_eq!([(); 3].map(|()| traffic.add_member()), [0, 1, 2]);
         let at = |micros| Instant::default() + Duration::from_micros(micros);
         batches.map(|(member, micros)| traffic.note_batch(member, at(micros)))
     }
 
     #[test]
-    fn batches_are_forwarded_only_while_several_threads_make_them_close_together() {
-        assert_eq!(forwarded([(1, 0), (1, 100), (1, 200)]), [false; 3]);
-        assert_eq!(forwarded([(1, 0), (2, 5000), (1, 9000)]), [false; 3]);
-        let crowd_that_leaves = [(1, 0), (2, 100), (2, 900), (2, 1200)];
-        assert_eq!(forwarded(crowd_that_leaves), [false, true, true, false]);
+    fn batches_are_forwarded_only_while_a_crowd_of_threads_make_them_close_together() {
+        assert_eq!(forwarded([(1, 0), (2, 100), (1, 200)]), [false; 3]);
+        assert_eq!(forwarded([(0, 0), (1, 600), (2, 1200)]), [false; 3]);
+        let crowd_that_leaves = [(0, 0), (1, 0), (2, 100), (2, 1050), (2, 1200)];
+        assert_eq!(
+            forwarded(crowd_that_leaves),
+            [false, false, true, true, false]
+        );
     }
 }

@@ -25,7 +25,8 @@ pub struct Settings {
     pub demote_after: Duration,
     /// Commands share an entry, and entries a message, up to this size. One command may exceed it.
     pub max_entry_bytes: usize,
-    /// How long commands that [nobody waits for](crate::Leadership::lazily) may gather before they are logged.
+    /// Commands that [nobody waits for](crate::Leadership::lazily) are logged once in this time. One may
+    /// wait half as long again.
     pub lazy_delay: Duration,
     /// With this much of a group's log unapplied, further proposals wait in their queue, and a
     /// follower takes no more entries.
@@ -52,7 +53,7 @@ impl Default for Settings {
         Self {
             demote_after: Duration::from_secs(5),
             max_entry_bytes: 256 << 10,
-            lazy_delay: Duration::from_millis(5),
+            lazy_delay: Duration::from_millis(10),
             max_unapplied_bytes: 16 << 20,
             apply_bytes_per_turn: 256 << 10,
             cache_bytes: 4 << 20,

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{GroupId, Host, Signal, Term, codec};
+use rpc::Links;
 use serde::Serialize;
 
 use crate::agenda::Agenda;
@@ -31,6 +32,7 @@ struct LeadershipState {
     term: Term,
     previous_term: Term,
     host: Host,
+    links: Links,
     agenda: Rc<Agenda>,
     lazy_delay: Duration,
     max_entry_bytes: usize,
@@ -195,7 +197,8 @@ impl Leadership {
 
     fn set_timer(&self) {
         if !self.0.is_timer_set.replace(true) {
-            let (leadership, expiry) = (self.clone(), self.0.host.sleep(self.0.lazy_delay));
+            // A node's groups end their waits together, and so share a sync and their frames.
+            let (leadership, expiry) = (self.clone(), self.0.links.pause(self.0.lazy_delay));
             self.0.host.spawn(async move {
                 expiry.await;
                 leadership.0.is_timer_set.set(false);
@@ -236,6 +239,7 @@ impl Leadership {
             term,
             previous_term,
             host: context.host.clone(),
+            links: context.links.clone(),
             agenda: context.agenda.clone(),
             lazy_delay: (context.settings.lazy_delay)
                 .max(context.links.round().unwrap_or_default() * LAZY_ROUNDS),

@@ -9,6 +9,9 @@ use super::run::{self, Run, Update};
 
 /// A reader can sort or index a run of this size in a moment.
 const FULL_RUN_BYTES: usize = 128 << 10;
+/// While nobody reads them, as at a follower, each run is twice as large as the last, up to this.
+/// That saves each update one of its two merges.
+const MAX_UNREAD_RUN_BYTES: usize = 1 << 20;
 /// A run is merged with the newer ones once they are this many times its size.
 const MERGE_RATIO: usize = 7;
 /// A run of this size is left alone until the flush.
@@ -18,6 +21,8 @@ const MAX_RUNS: usize = 128;
 
 pub struct Stack {
     filling: Run,
+    /// The size at which that is sealed, unless it is read meanwhile.
+    full_bytes: usize,
     /// Oldest first.
     sealed: Vec<Arc<Run>>,
     /// How many of the oldest are being flushed.
@@ -29,6 +34,7 @@ impl Stack {
     pub fn new(space: Space) -> Self {
         Self {
             filling: Run::new(space, 0),
+            full_bytes: FULL_RUN_BYTES,
             sealed: Vec::new(),
             flushing: 0,
             is_merge_asked: false,
@@ -51,7 +57,11 @@ impl Stack {
     }
 
     pub fn is_full(&self) -> bool {
-        self.filling.size_bytes() >= FULL_RUN_BYTES
+        let full_bytes = match self.filling.is_indexed() {
+            true => FULL_RUN_BYTES,
+            false => self.full_bytes,
+        };
+        self.filling.size_bytes() >= full_bytes
     }
 
     pub fn is_crowded(&self) -> bool {
@@ -72,10 +82,13 @@ impl Stack {
     /// Returns every run, oldest first.
     pub fn seal(&mut self) -> &[Arc<Run>] {
         if !self.filling.is_empty() {
-            let next = Run::new(
-                self.filling.space,
-                usize::from(self.is_full()) * FULL_RUN_BYTES,
-            );
+            // Whoever reads in order seals a run before it is full.
+            let is_full = self.is_full();
+            self.full_bytes = match is_full && !self.filling.is_indexed() {
+                true => MAX_UNREAD_RUN_BYTES.min(2 * self.full_bytes),
+                false => FULL_RUN_BYTES,
+            };
+            let next = Run::new(self.filling.space, usize::from(is_full) * self.full_bytes);
             let mut run = mem::replace(&mut self.filling, next);
             run.shrink();
             self.sealed.push(run.into());
@@ -131,5 +144,27 @@ impl Stack {
 
     pub fn end_flush(&mut self) {
         self.sealed.drain(..mem::take(&mut self.flushing));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Fills and seals one run, and returns its size in units of the least.
+    fn fill(stack: &mut Stack) -> usize {
+        let (key, value) = (&[1; 20][..], &[2; 100][..]);
+        while !stack.is_full() {
+            stack.apply(Change::Put { key, value });
+        }
+        stack.seal().last().unwrap().size_bytes() / FULL_RUN_BYTES
+    }
+
+    #[test]
+    fn runs_grow_only_while_nobody_reads_them() {
+        let mut stack = Stack::new(Space::Latest);
+        assert_eq!([(); 5].map(|()| fill(&mut stack)), [1, 2, 4, 8, 8]);
+        assert!(stack.find(&[1; 20]).is_some());
+        assert_eq!([(); 3].map(|()| fill(&mut stack)), [1, 1, 2]);
     }
 }

@@ -35,16 +35,21 @@ pub fn row_locks_cost(count: usize, key_bytes: usize) -> usize {
 /// The totals of one data node.
 #[derive(Default)]
 pub struct NodeFootprint {
-    /// The sum of all the participants' footprints.
-    locked_bytes: Rc<Cell<usize>>,
-    /// The part of that sum which is changed rows.
-    unspilled_bytes: Rc<Cell<usize>>,
-    /// And the part that small transactions hold.
-    small_bytes: Rc<Cell<usize>>,
+    totals: Rc<Totals>,
     /// The size of all the writes that are waiting for a lock.
     waiting_bytes: Cell<usize>,
     max_locked_bytes: usize,
     max_waiting_bytes: usize,
+}
+
+#[derive(Default)]
+struct Totals {
+    /// The sum of all the participants' footprints.
+    locked_bytes: Cell<usize>,
+    /// The part of that sum which is changed rows.
+    unspilled_bytes: Cell<usize>,
+    /// And the part that small transactions hold.
+    small_bytes: Cell<usize>,
 }
 
 impl NodeFootprint {
@@ -57,15 +62,15 @@ impl NodeFootprint {
     }
 
     pub fn locked_bytes(&self) -> usize {
-        self.locked_bytes.get()
+        self.totals.locked_bytes.get()
     }
 
     pub fn unspilled_bytes(&self) -> usize {
-        self.unspilled_bytes.get()
+        self.totals.unspilled_bytes.get()
     }
 
     pub fn small_bytes(&self) -> usize {
-        self.small_bytes.get()
+        self.totals.small_bytes.get()
     }
 }
 
@@ -102,11 +107,10 @@ impl Drop for WaitingWrite<'_> {
 #[derive(Default)]
 pub struct Footprint {
     bytes: Cell<usize>,
-    node_bytes: OnceCell<Rc<Cell<usize>>>,
-    /// The node's total of those that are small, towards which it counts while it is.
-    small_bytes: OnceCell<Rc<Cell<usize>>>,
-    /// The node's total of unspilled rows, if it counts towards that too.
-    unspilled_bytes: Option<OnceCell<Rc<Cell<usize>>>>,
+    /// Those of its node, once it has grown.
+    totals: OnceCell<Rc<Totals>>,
+    /// Whether it is of rows that could spill.
+    is_of_rows: bool,
 }
 
 impl Footprint {
@@ -114,9 +118,8 @@ impl Footprint {
     pub fn of_rows() -> Self {
         Self {
             bytes: Cell::default(),
-            node_bytes: OnceCell::new(),
-            small_bytes: OnceCell::new(),
-            unspilled_bytes: Some(OnceCell::new()),
+            totals: OnceCell::new(),
+            is_of_rows: true,
         }
     }
 
@@ -125,21 +128,21 @@ impl Footprint {
     }
 
     pub fn grow(&self, node: &NodeFootprint, bytes: usize) {
-        let node_bytes = self.node_bytes.get_or_init(|| node.locked_bytes.clone());
-        node_bytes.update(|held| held + bytes);
-        if let Some(total) = &self.unspilled_bytes {
-            let total = total.get_or_init(|| node.unspilled_bytes.clone());
-            total.update(|held| held + bytes);
-        }
-        self.small_bytes.get_or_init(|| node.small_bytes.clone());
+        self.totals.get_or_init(|| node.totals.clone());
         self.resize(self.bytes.get() + bytes);
     }
 
+    #[inline]
     fn resize(&self, bytes: usize) {
+        let Some(totals) = self.totals.get() else {
+            return;
+        };
         let if_small = |bytes| if bytes <= SMALL_BYTES { bytes } else { 0 };
         let before = self.bytes.replace(bytes);
-        if let Some(total) = self.small_bytes.get() {
-            total.update(|held| held - if_small(before) + if_small(bytes));
+        totals.locked_bytes.update(|held| held - before + bytes);
+        (totals.small_bytes).update(|held| held - if_small(before) + if_small(bytes));
+        if self.is_of_rows {
+            totals.unspilled_bytes.update(|held| held - before + bytes);
         }
     }
 
@@ -149,14 +152,14 @@ impl Footprint {
 
     /// Whether it has reached `limit_bytes`, or should make room for others.
     pub fn is_too_large(&self, node: &NodeFootprint, limit_bytes: usize) -> bool {
-        let is_crowded = || node.locked_bytes.get() > node.max_locked_bytes;
+        let is_crowded = || node.locked_bytes() > node.max_locked_bytes;
         self.bytes.get() >= limit_bytes || (!self.is_small() && is_crowded())
     }
 
     /// Fails a writer of very wide rows, if so many are waiting to spill that the node has no room.
     pub fn check_room(&self, node: &NodeFootprint) -> Result<(), SqlError> {
         let limit_bytes = node.max_locked_bytes / 2 * 3;
-        if self.bytes.get() <= WIDE_BYTES || node.locked_bytes.get() <= limit_bytes {
+        if self.bytes.get() <= WIDE_BYTES || node.locked_bytes() <= limit_bytes {
             return Ok(());
         }
         let detail = format!("A data node may hold {limit_bytes} bytes of uncommitted rows.");
@@ -166,12 +169,7 @@ impl Footprint {
     }
 
     pub fn clear(&self) {
-        let bytes = self.bytes.get();
         self.resize(0);
-        let totals = self.unspilled_bytes.iter().chain([&self.node_bytes]);
-        for total in totals.filter_map(OnceCell::get) {
-            total.update(|held| held - bytes);
-        }
     }
 }
 

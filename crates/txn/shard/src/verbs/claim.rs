@@ -84,7 +84,7 @@ impl Writer<'_> {
         participant.waiting.begin(!is_for_a_key, evicts_after);
         let giving_up = participant.while_writing(|| self.reason_to_stop(key, change));
         let waiting = or(async { giving_up.await? }, async {
-            let _counted = WaitingWrite::admit(&leader.node.footprint, self.request_bytes)?;
+            let _counted = WaitingWrite::admit(&leader.node.footprint, self.request_bytes.get())?;
             claim.await
         });
         let waiting = base::waiting::announced(&leader.node.host, waiting);

@@ -46,8 +46,8 @@ pub(super) struct Writer<'a> {
     pub noted_under: Option<Savepoint>,
     /// The cursors for which it keeps what it overwrites.
     pub views: Option<Box<ReadViews>>,
-    /// About how much memory the request's changes take.
-    pub request_bytes: usize,
+    /// About how much memory the request's changes take. It is counted only if they may have to wait.
+    pub request_bytes: Cell<usize>,
     pub age: Timestamp,
     pub is_retry: bool,
     pub only_reports: bool,
@@ -240,7 +240,7 @@ impl<'a> Writer<'a> {
             noted_under,
             age: request.age(),
             views: request.views.take(),
-            request_bytes: request.changes.iter().map(|it| it.1.held_bytes()).sum(),
+            request_bytes: Cell::default(),
             only_reports: request.only_reports,
             is_retry: request.retry_age.is_some(),
             search: request.search.take(),
@@ -330,7 +330,7 @@ impl<'a> Writer<'a> {
         let (leader, participant) = (self.leader, self.participant);
         let (node, done) = (&leader.node, participant.state().last_write.rows.len());
         let is_small = changes.len() < node.settings.preview_rows.min(ROWS_IN_A_TURN)
-            && self.request_bytes <= SMALL_BYTES;
+            && changes.iter().map(|it| it.1.size_bytes()).sum::<usize>() <= SMALL_BYTES;
         if !is_small || done > 0 || !leader.try_lease_for(participant.txn.start()) {
             return Ok(false);
         }
@@ -363,7 +363,8 @@ impl<'a> Writer<'a> {
     async fn change_rows(&self, changes: Vec<(Key, Change)>) -> Result<(), Refusal> {
         let (leader, participant) = (self.leader, self.participant);
         let seen = self.caller.snapshot.max(participant.txn.start());
-        afford(self.request_bytes)?;
+        (self.request_bytes).set(changes.iter().map(|it| it.1.held_bytes()).sum());
+        afford(self.request_bytes.get())?;
         leader.lease_for(seen).await;
         let mut preview = leader.preview(&changes).await;
         participant.check_writing()?;

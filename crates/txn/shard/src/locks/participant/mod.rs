@@ -384,8 +384,10 @@ impl Participant {
 
     /// Makes room for so many more changes, so that its lists need not grow step by step.
     pub fn expect_changes(&self, count: usize) {
-        self.state.borrow_mut().last_write.rows.reserve_exact(count);
-        self.holdings.keys.borrow_mut().reserve_exact(count);
+        if count > 1 {
+            self.state.borrow_mut().last_write.rows.reserve_exact(count);
+            self.holdings.keys.borrow_mut().reserve_exact(count);
+        }
     }
 
     /// Says what the running request has made of its next row.

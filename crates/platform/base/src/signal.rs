@@ -15,8 +15,15 @@ pub struct Signal {
 
 impl Signal {
     /// Makes every waiter look at its condition again.
+    #[inline]
     pub fn notify(&self) {
         self.notifications.set(self.notifications.get() + 1);
+        if !self.waiters.borrow().is_empty() {
+            self.wake_waiters();
+        }
+    }
+
+    fn wake_waiters(&self) {
         for waiter in self.waiters.borrow_mut().drain(..) {
             waiter.wake();
         }

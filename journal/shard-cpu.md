@@ -58,6 +58,20 @@ One run each, beside 10 cores of other work. Each cell has the data nodes' cores
 
 Twenty is a little cheaper still. Ten was chosen because a hot row's escrow holds its additions for two such waits, and has room for about 7,000.
 
+### All but the larger runs, in turn with the old build
+
+`idempotent` with 1,024 clients, in windows of 2 s, beside 4 to 6 cores of other work. The machine drifted by a third, as the client threads show.
+
+| | old | new | old | new | old | new |
+|---|---|---|---|---|---|---|
+| data cores, µs | 56.7 | 44.0 | 67.2 | 44.3 | 73.4 | 49.4 |
+| data logs, µs | 4.2 | 3.0 | 5.7 | 3.7 | 6.1 | 3.8 |
+| data first threads, µs | 10.5 | 10.1 | 14.4 | 11.1 | 15.1 | 12.1 |
+| client threads, µs | 45.4 | 47.2 | 59.7 | 50.8 | 63.1 | 55.3 |
+| thousands a second | 102 | 107 | 76 | 96 | 71 | 87 |
+
+Against the client threads, the cores are 25, 23 and 23% cheaper.
+
 ## Why the model stands
 
 `Carried` does what a prepare, the old `Carried` and a finish did when they followed each other in the log, and takes their place in the one queue. It only removes the states in which a log ends between them.

@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 
 use base::{LocalFuture, Phase, Signal};
 
-use crate::moderation;
 use crate::polling::Poller;
 
 /// Starts a phase even if tasks keep waking each other.
@@ -75,7 +74,6 @@ impl Turns {
         let is_awaited = || self.is_awaited();
         let (mut poller, mut last_read) = (Poller::new(), Instant::now());
         loop {
-            self.nap_while_busy(&mut last_read).await;
             let sleep = self.became_awaited.wait_until(is_awaited);
             poller.pause(is_awaited, sleep).await;
             for phase in Phase::ALL {
@@ -88,23 +86,6 @@ impl Turns {
             if is_awaited() || last_read.elapsed() >= MAX_UNREAD {
                 tokio::task::yield_now().await;
                 last_read = Instant::now();
-            }
-        }
-    }
-
-    /// Takes in messages at [intervals](moderation), until a phase is awaited or an interval brings nothing.
-    async fn nap_while_busy(&self, last_read: &mut Instant) {
-        while let Some(interval) = moderation::interval() {
-            self.let_others_run().await;
-            if self.is_awaited() {
-                return;
-            }
-            let polls = self.polls.get();
-            std::thread::sleep(interval.saturating_sub(last_read.elapsed()));
-            *last_read = Instant::now();
-            tokio::task::yield_now().await;
-            if self.polls.get() == polls {
-                return;
             }
         }
     }

@@ -1,7 +1,7 @@
 //! What a coordinator's connections share: the engine, and the list by which they are cancelled
 //! or dismissed.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::net::SocketAddr;
@@ -67,7 +67,6 @@ pub struct Service {
     pub(crate) settings: Settings,
     pub(crate) seats: Arc<Seats>,
     pub(crate) admission: Rc<Admission>,
-    commits_in_flight: Rc<Cell<u32>>,
 }
 
 impl Service {
@@ -79,7 +78,6 @@ impl Service {
             admission: Admission::new(settings.max_running, settings.queue_timeout).into(),
             settings,
             seats,
-            commits_in_flight: Rc::default(),
         }
     }
 
@@ -115,23 +113,6 @@ impl Service {
             input,
             output,
         ));
-    }
-
-    /// How many of this thread's connections have handed in whole transactions, and wait for their outcomes.
-    pub fn commits_in_flight(&self) -> Rc<Cell<u32>> {
-        self.commits_in_flight.clone()
-    }
-
-    /// Counts one more, until what this returns is dropped.
-    pub(crate) fn count_a_commit(&self) -> impl Drop {
-        struct InFlight<'a>(&'a Cell<u32>);
-        impl Drop for InFlight<'_> {
-            fn drop(&mut self) {
-                self.0.update(|count| count - 1);
-            }
-        }
-        self.commits_in_flight.update(|count| count + 1);
-        InFlight(&self.commits_in_flight)
     }
 
     pub fn recorder(&self) -> &stats::Recorder {

@@ -97,9 +97,7 @@ impl Connection<'_> {
             }
         };
         let unnamed = end.unnamed_statement.clone();
-        let in_flight = self.service.count_a_commit();
         let outcome = self.session.commit_pipeline(pipeline, unnamed).await;
-        drop(in_flight);
         match (&outcome, began) {
             (PipelineOutcome::Refused | PipelineOutcome::Failed, Some(began)) => {
                 self.note_blind_wait(began);

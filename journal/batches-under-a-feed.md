@@ -46,6 +46,8 @@ So they cost 7, 12 and 16% of the rate. Of the servers' CPU, the decoder is 2.6%
 The rest is that a lone transfer's change log is a fourth row, with a lock, three replicas and a place in the store. To reach 5%, a transaction whose row versions tell all that it did would have to write no log.
 That was not built.
 
+With carried commits and a profile-guided build, three turns of 4 s made 138, 144 and 145 thousand a second with no reader, and 118, 118 and 125 with both. So the cost is now 14 to 18%, and the lag at p99 303 to 397 ms.
+
 ## A mistake
 
 The wait for the startup packet was at first on the threads that help with handshakes. In a flood of silent callers the coordinator then passed its bound on descriptors, probably because those threads closed sockets late.

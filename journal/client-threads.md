@@ -41,3 +41,37 @@ The first row's changes were not timed one by one:
 - A mutation's count of references has a cache line to itself, since the thread that commits reads the mutation meanwhile.
 
 I had expected most from asking for the state ahead, and it gave 2%.
+
+**So the aim was missed**: `idempotent` takes 13% less, or 27% less with the profile, and `guarded` 11% and 33% less. Before the profile, the rate rose by no more than runs differ.
+
+### Other ways of sending
+
+The builds from before and after ran side by side, once, with 384 clients and no LTO. The machine was crowded, and the two drifted apart in time after the first three loads, so trust the later ones less. Binary parameters were not timed.
+
+| a client thread's µs | before | after |
+|---|---|---|
+| `idempotent`: prepared; with unnamed statements; as a simple query | 67; 71; 83 | 61; 67; 79 |
+| `pipelined`; `ledger`; `wallet`; `function` | 76; 119; 195; 122 | 62; 102; 149; 101 |
+
+## Naps between turns: not kept
+
+A client thread is woken for every request or two. So one with 32 or more commits in flight slept between its turns where no message could wake it, for 3 µs for each of those commits, as a network card moderates its interrupts.
+It is in the commit "Have a client thread with many commits in flight nap between turns". These are three turns of 2 s with the profile-guided build, on a later commit than above.
+
+| | thousands a second: without naps | with them | a client thread's µs: without | with |
+|---|---|---|---|---|
+| `idempotent`, 2,040 clients | 127, 123, 133 | 134, 120, 132 | 47, 47, 44 | 36, 41, 36 |
+| the same, with naps twice as long | | 133, 128, 122 | | 36, 36, 37 |
+| `function`, 2,040 | 100, 97, 124 | 120, 107, 114 | 55, 55, 48 | 47, 50, 46 |
+| `wallet`, 1,020 | 58, 57, 60 | 61, 57, 64 | 76, 88, 81 | 80, 90, 78 |
+| `wallet-fee`, 1,020 | 19, 20, 21 | 19, 20, 23 | 71, 72, 70 | 72, 76, 70 |
+| `guarded`, 252 with 16 to a pipeline | 232, 196, 237 | 213, 171, 218 | 23, 26, 24 | 26, 28, 25 |
+
+No load is clearly faster. `guarded` is slower in every turn, though its threads should have had too few commits in flight to nap. I did not find why; its cluster always ran second.
+Without naps, the client threads took about 10 µs more here than in the first table. By then threads [polled](wake-ups.md) more readily, so what the naps saved was probably polling on idle cores. That was not bisected.
+
+## What stands in the way
+
+- **The kernel and TLS are over a third of `idempotent`**, and are paid for each request. Only a client that pipelines shares them.
+- **The rest has no peak.** The largest part of a template, a mutation with its key, is 4% of the thread.
+- **`function`** made 0.79, 0.79 and 0.93 of `idempotent`'s rate in the turns without naps. The interpreter is about a third of its client threads' time. Its two `FOR UPDATE` locks are two more changes at the shards, which took 5 to 19 µs more.

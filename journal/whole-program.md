@@ -31,7 +31,7 @@ Thin optimisation with one unit of code was not tried. Next to try for the inter
 By 0.5.0 the fat build had not ended after 15 minutes, so no package could be made. I did not look for the function that holds it up: all of a fat build's work is on one core, and the program has more than doubled.
 
 `./dev build --dist` now builds an instrumented program, trains it with `packaging/train`, and builds again with the counts. The training has queries, bulk writes, pgbench's own scripts in all three protocols, every style of transfer and a change feed.
-On 32 cores that took 12 minutes after RocksDB, with two other builds running beside its first half. The second build alone takes 4.
+On 32 cores, `./dev package` takes 10 minutes after RocksDB, of which the second build is 4.
 
 These are three turns of 2.5 s each on 32 idle cores, with TLS, a million accounts and carried commits. All three builds are of one commit.
 
@@ -41,6 +41,8 @@ These are three turns of 2.5 s each on 32 idle cores, with TLS, a million accoun
 | thin, with huge pages for the heap (`thp:always`) | 117, 124, 127 | 177, 158, 158 | 190, 191, 204 | 112, 113, 106 | 2,510 |
 | **thin, with the profile** | **129, 138, 139** | 149, 137, 138 | **220, 228, 229** | 97, 94, 93 | 1,650 |
 
-So the profile gives 14% of the rate, and saves 13 to 17% of the CPU. Both loads are in the training.
+So the profile gives 14% of the rate, and saves 13 to 17% of the CPU. Both loads are in the training. TPC-C is not, and rose from 30,583 to 36,005 new orders a minute, in one run of 6 s each with 4 warehouses.
+
+A profile kept in the repository would give `./dev build` the same gain, with no second build. It would be 1.7 MB compressed, and would go stale with every change, so it is not kept.
 
 **Huge pages are not kept.** They gain 3 to 5% on one load and nothing on the other, for 130 MB more in each process, which a small node cannot spare.

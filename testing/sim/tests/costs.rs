@@ -162,6 +162,18 @@ fn a_whole_transfer() {
     );
 }
 
+/// The bound leaves a tenth to spare, which a whole transfer would pass by boxing the future of the plain path too.
+#[test]
+fn the_bytes_that_a_whole_transfer_allocates() {
+    const MOST: f64 = 34_500.0;
+    let form = |id| vec![transfer(id, (CREDIT, 5000 + id))];
+    let [before, after] =
+        [0, ROUNDS].map(|it| totals((form, Commits::Carried), it, Duration::ZERO));
+    let bytes = (after[3] - before[3]) / (CLIENTS * ROUNDS) as f64;
+    println!("{bytes:.0} bytes");
+    assert!(bytes <= MOST, "{bytes:.0} is over {MOST}");
+}
+
 #[test]
 fn a_whole_transfer_to_a_hot_row() {
     check(

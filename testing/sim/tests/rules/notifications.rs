@@ -62,10 +62,11 @@ fn a_coordinator_that_was_frozen_catches_up_or_ends_its_listeners() {
     tell_catching(&["skip-missed-notifications"], async |bank| {
         let (mut listener, mut sender) = (listener(bank).await, bank.teller().await);
         let [first, second] = [0, 1].map(|it| &bank.cluster.coordinators[it]);
-        let mut notify_unheard = async |apart| {
+        let mut notify_unheard = async |apart, clock_step| {
             second.pause();
             for payload in 1..=3 {
-                first.set_wall_clock_forward(apart);
+                bank.sim.sleep(apart).await;
+                first.set_wall_clock_forward(clock_step);
                 sender
                     .run(&format!("NOTIFY news, '{payload}'"))
                     .await
@@ -73,9 +74,10 @@ fn a_coordinator_that_was_frozen_catches_up_or_ends_its_listeners() {
             }
             second.resume();
         };
-        notify_unheard(SECOND).await;
+        // A sender's clock has no say in when pages expire.
+        notify_unheard(MILLISECOND, 400 * SECOND).await;
         assert_eq!(heard(&mut listener).await, ["1", "2", "3"]);
-        notify_unheard(400 * SECOND).await;
+        notify_unheard(301 * SECOND, SECOND).await;
         assert_eq!(
             bank.within(SECOND, listener.client.last_words()).await,
             "08006"

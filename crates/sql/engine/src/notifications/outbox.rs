@@ -52,7 +52,7 @@ impl Outbox {
             resources::room::check_growth(executor.placement.room())?;
             txn.set_lock_timeout(session_state.variables.timeouts().lock);
             let notifications = self.in_order.iter().map(|it| &*it.0);
-            queue::append(txn, notifications, executor.host.wall_clock()).await?;
+            queue::append(&executor.coordinator, txn, notifications).await?;
         }
         Ok(())
     }

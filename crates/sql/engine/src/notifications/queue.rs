@@ -6,9 +6,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use base::{Key, TableId, codec};
+use base::{Key, TableId, Timestamp, codec};
 use bytes::Bytes;
-use coordinator::{Aim, Change, Mode, Transaction};
+use coordinator::{Aim, Change, Coordinator, Mode, Transaction};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use types::{SqlError, Value, key, row};
@@ -45,7 +45,7 @@ struct Head {
     first: i64,
     /// The pages before this may be deleted.
     expired: i64,
-    /// What `end` was at `marked_at`, by the wall clock.
+    /// What `end` was at `marked_at`. That is the oracle's time, since coordinators' clocks need not agree.
     marked: i64,
     marked_at: Duration,
     /// The number that the next page will have.
@@ -53,9 +53,15 @@ struct Head {
 }
 
 impl Head {
+    /// Whether the pages before `marked` have been kept for long enough. A time that is far before
+    /// `marked_at` counts too, since the queue may have been restored from another cluster's backup.
+    fn is_due(&self, now: Duration) -> bool {
+        now.abs_diff(self.marked_at) >= RETENTION
+    }
+
     /// Returns the pages to delete, and those to write.
     fn grow(&mut self, pages: i64, now: Duration) -> (Range<i64>, Range<i64>) {
-        if now.abs_diff(self.marked_at) >= RETENTION {
+        if self.is_due(now) {
             (self.expired, self.marked, self.marked_at) = (self.marked, self.end, now);
         }
         let old = self.first..self.expired.min(self.first + pages + EXTRA_DELETES);
@@ -67,9 +73,9 @@ impl Head {
 
 /// `txn` must be about to commit, since all others that notify wait for it from here on.
 pub async fn append<'a>(
+    coordinator: &Coordinator,
     txn: &mut Transaction,
     notifications: impl Iterator<Item = &'a Notification>,
-    now: Duration,
 ) -> Result<(), Failure> {
     let pages = paginate(notifications);
     let head = match base::planted!("notify-without-the-lock") {
@@ -82,6 +88,11 @@ pub async fn append<'a>(
         }
     };
     let mut head = decode_head(head)?;
+    let mut now = time_of(txn.snapshot());
+    if head.is_due(now) {
+        // The transaction may have begun long ago.
+        now = time_of(coordinator.begin_beside_locks().await?.snapshot());
+    }
     let (old, new) = head.grow(pages.len() as i64, now);
     let rows = (new.zip(pages).chain([(HEAD, encode(&head))]))
         .map(|(number, row)| (number, Some(row)))
@@ -104,6 +115,10 @@ pub async fn read(
     let rows = txn.get(&Vec::from_iter(pages.map(key_of))).await?;
     let pages = rows.iter().map(|row| row.as_ref().map(decode).transpose());
     Ok(pages.collect::<Result<_, _>>()?)
+}
+
+fn time_of(timestamp: Timestamp) -> Duration {
+    Duration::from_nanos(timestamp.0)
 }
 
 fn paginate<'a>(notifications: impl Iterator<Item = &'a Notification>) -> Vec<Bytes> {

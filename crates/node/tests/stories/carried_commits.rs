@@ -67,6 +67,14 @@ impl<'a> Books<'a> {
         self.cluster.sim.sleep(Duration::from_millis(50)).await;
     }
 
+    /// Adds to each row by a statement of its own, whose change is carried as an increment.
+    async fn add_blindly(&mut self, amount: i32) {
+        for id in 1..=20 {
+            let add = format!("UPDATE t SET n = n + {amount} WHERE id = {id}");
+            self.session.query(&add).await.unwrap();
+        }
+    }
+
     fn data_nodes(&self) -> Vec<&'static str> {
         self.shards.concat()
     }
@@ -95,6 +103,13 @@ impl<'a> Books<'a> {
         .unwrap();
         are_any
     }
+}
+
+async fn keep_later(cluster: &Cluster<'_>) {
+    cluster.settled().await;
+    let (admin, mut file) = (cluster.admin(), Vec::new());
+    let plan = admin.recover(Later::Keep(&mut file), |_| true).await;
+    assert_eq!(plan.unwrap().loss, Some(Loss::InPart));
 }
 
 /// The changes that left a row at `n`.
@@ -189,6 +204,45 @@ fn discarded_rows_are_dropped_though_the_last_copy_never_knew_that_its_shard_car
         cluster.sim.sleep(2 * RESOLVING).await;
         assert!(!books.are_rows_held("oracle-1"));
         assert_eq!(count(cluster).await, [20, 40]);
+    });
+}
+
+#[test]
+fn keeping_later_commits_replays_what_the_oracles_hold_at_every_shard() {
+    tell_catching(&["serve-without-taking-over"], async |cluster| {
+        let mut books = Books::open(cluster).await;
+        let lost = books.shards[0].clone();
+        leave_the_third_behind(cluster, &lost).await;
+        books.await_carrying().await;
+        books.add(&books.data_nodes()).await;
+        lose_the_other_two(cluster, &lost);
+        books.restart(&books.shards[1]);
+        keep_later(cluster).await;
+        assert_eq!(count(cluster).await, [20, 40]);
+        cluster.sim.sleep(2 * RESOLVING).await;
+        assert!(!books.are_rows_held("oracle-1"));
+    });
+}
+
+/// The last copy misses a credit that the oracles have dropped. They still hold the debit which that paid for.
+#[test]
+fn keeping_later_commits_breaks_no_constraint_of_a_row_that_missed_some() {
+    tell_catching(&["add-to-a-row-that-missed-commits"], async |cluster| {
+        let mut books = Books::open(cluster).await;
+        let lost = books.shards[0].clone();
+        let check = "ALTER TABLE t ADD CHECK (n >= 0)";
+        books.session.query(check).await.unwrap();
+        leave_the_third_behind(cluster, &lost).await;
+        books.add_blindly(100).await;
+        books.await_carrying().await;
+        withhold_outcomes_from(cluster, &lost);
+        books.add_blindly(-100).await;
+        lose_the_other_two(cluster, &lost);
+        cluster.sim.network().release();
+        cluster.settled().await;
+        assert!(books.are_rows_held("oracle-1"));
+        keep_later(cluster).await;
+        assert_eq!(count(cluster).await, [20, 20]);
     });
 }
 

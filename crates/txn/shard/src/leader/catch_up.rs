@@ -13,6 +13,9 @@
 //!
 //! They are taken in timestamp order. An inherited prepare that holds one of their rows has ended
 //! earlier, and its finish was lost, so it is settled first. No addition is folded until all are in.
+//!
+//! After `recover --keep-later`, a last copy may lack commits that the oracle has already dropped. An addition
+//! fitted its row's constraints only together with those, so such a shard replays whole rows alone.
 
 use std::rc::Rc;
 
@@ -34,6 +37,7 @@ pub struct Logged {
     /// It has all up to this.
     resolved: Timestamp,
     later: HashSet<Timestamp>,
+    is_last_copy: bool,
 }
 
 impl Logged {
@@ -42,6 +46,7 @@ impl Logged {
         Self {
             resolved: state.resolved,
             later: later.copied().collect(),
+            is_last_copy: state.carried.as_ref().is_some_and(|it| it.is_last_copy),
         }
     }
 
@@ -64,10 +69,19 @@ impl Leader {
         if base::planted!("replay-in-order-of-tickets") {
             commits.sort_by_key(|it| it.ticket);
         }
+        let written_off = (self.node.bulletin.incarnation())
+            .filter(|_| logged.is_last_copy && !base::planted!("add-to-a-row-that-missed-commits"))
+            .map_or(Timestamp::ZERO, |it| it.written_off);
         let mut finishing = Vec::new();
         for shares in commits.chunk_by(|one, next| one.at == next.at) {
             self.carrying.note_use(shares[0].at);
-            if let Some(rows) = self.own_rows_in(shares) {
+            let mut rows = self.own_rows_in(shares);
+            if let Some(CarriedRows { changes, .. }) = &mut rows
+                && shares[0].at < written_off
+            {
+                changes.retain(|(_, effect)| matches!(effect, Effect::Replace(_)));
+            }
+            if let Some(rows) = rows.filter(|it| !it.changes.is_empty()) {
                 let CarriedCommit { ticket, at, .. } = shares[0];
                 finishing.extend(self.bring_in(rows, ticket, (at, recorded)).await);
             }

@@ -34,4 +34,7 @@ pub struct CarriedCommits {
     /// The timestamps of the carried commits whose rows are in the log, above the resolved timestamp.
     /// The oracle's budget bounds them, since it holds their rows until they are resolved.
     pub logged: Vec<Timestamp>,
+    /// Whether the shard has gone on from a last copy since it last resolved a timestamp. It may then lack
+    /// commits that are older than those which the oracle still holds.
+    pub is_last_copy: bool,
 }

@@ -454,7 +454,10 @@ impl Replicated {
             Command::JoinPieces { bytes } => self.join_pieces(bytes, batch)?,
             Command::ForgetPieces => self.pieces = Vec::new(),
             Command::ForcedRecovery if base::planted!("recover-without-counting") => {}
-            Command::ForcedRecovery => self.forced_recoveries += 1,
+            Command::ForcedRecovery => {
+                self.forced_recoveries += 1;
+                (self.carried.iter_mut()).for_each(|it| it.is_last_copy = true);
+            }
             Command::Advance(to) => self.advance(to),
             Command::Bury(table) => self.holding.sizes.forget(table),
             Command::Purge(table, dropped_by) => self.begin_purge(table, dropped_by, batch),
@@ -508,6 +511,7 @@ impl Replicated {
         self.resolved = self.resolved.max(through);
         if let Some(carried) = &mut self.carried {
             carried.logged.retain(|at| *at > through);
+            carried.is_last_copy = false;
         }
         if let Some(tail) = &mut self.tail {
             tail.seal(self.resolved);

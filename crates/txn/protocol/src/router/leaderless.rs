@@ -1,7 +1,7 @@
 //! Remembers which shards have no leader, so that each caller need not wait to find that out again.
 //!
 //! Otherwise doomed transactions soon hold every connection of a pool. No verdict is kept: a caller
-//! still asks one replica, so the first request after a leader's return is served.
+//! still asks one replica, and any leader which that names. So the first request after a leader's return is served.
 
 use std::time::Duration;
 

@@ -135,7 +135,7 @@ impl Router {
         let (began, mut deadline, mut lost, mut revised) = (host.now(), None, None, None);
         self.send_finishes();
         self.introduce_if_due::<V>(route).await?;
-        let is_wide = request.verb.is_wide();
+        let (is_wide, mut has_had_last_chance) = (request.verb.is_wide(), false);
         while let Some(link) = self.guess(route.shard) {
             let apart = is_wide.then(|| self.link_beside(&link));
             let way = apart.as_ref().unwrap_or(&link);
@@ -148,6 +148,8 @@ impl Router {
                 reply,
                 Ok(Err(Refusal::NotLeader(_))) | Err(CallError::Unreachable | CallError::Silent)
             );
+            let names_a_leader = matches!(&reply, Ok(Err(Refusal::NotLeader(Some(leader))))
+                if !self.link_to(leader).is_out_of_reach());
             match reply {
                 Err(CallError::TimedOut) if V::WAITS_FOR_LOCKS => deadline = None,
                 Err(CallError::Severed) if V::EVALUATES => {
@@ -176,8 +178,11 @@ impl Router {
             }
             // One that has had its whole timeout gets the usual refusal, after which it may be run again.
             if is_unserved && self.is_hopeless(route.shard) && host.now() - began < TIMEOUT {
-                base::rare!("shard: a request fails at once for want of a majority");
-                return Err(Refusal::NoMajority);
+                // The outage may have ended since the last caller, with another replica as the leader.
+                if !names_a_leader || std::mem::replace(&mut has_had_last_chance, true) {
+                    base::rare!("shard: a request fails at once for want of a majority");
+                    return Err(Refusal::NoMajority);
+                }
             }
             match deadline {
                 None => deadline = Some(host.now() + TIMEOUT),

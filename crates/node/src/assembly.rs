@@ -1,6 +1,6 @@
 //! The parts of each role, in the order in which they start.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -45,6 +45,7 @@ pub struct Node {
     notary: Option<Rc<Notary>>,
     /// Filled once an oracle has opened its replica.
     oracle: Rc<OnceCell<oracle::Gauge>>,
+    is_winding_down: Rc<Cell<bool>>,
 }
 
 impl Node {
@@ -99,6 +100,7 @@ impl Node {
 
     /// Passes on the node's work, for a bounded time.
     pub async fn wind_down(&self) {
+        self.is_winding_down.set(true);
         if let Some(replicas) = &self.replicas {
             stop::hand_over(&self.host, replicas).await;
         }
@@ -108,6 +110,11 @@ impl Node {
         if let Some(front) = &self.front {
             stop::dismiss_clients(&self.host, front.service()).await;
         }
+    }
+
+    /// Whether it is about to stop or to restart, though it still serves.
+    pub fn is_winding_down(&self) -> bool {
+        self.is_winding_down.get()
     }
 
     /// What speaks for it to the oracles and to operators.
@@ -582,6 +589,7 @@ impl Assembly {
             front: None,
             notary: None,
             oracle: Rc::default(),
+            is_winding_down: Rc::default(),
         }
     }
 }

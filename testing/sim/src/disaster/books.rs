@@ -110,6 +110,21 @@ impl Books {
         self.rest(true);
     }
 
+    /// For a cluster that has gone back to before the tables were made: demands that their names are free.
+    pub async fn check_gone(&self) -> Result<(), Violation> {
+        self.rest(true);
+        loop {
+            let making = async { self.0.cluster.connect(0).await?.execute(TABLES).await };
+            match making.await {
+                Ok(_) => return Ok(()),
+                Err(failure) if failure.state() == Some("42P07") => {
+                    return Err(Violation(format!("a discarded table is left: {failure}")));
+                }
+                Err(_) => self.0.cluster.host().sleep(Duration::from_millis(50)).await,
+            }
+        }
+    }
+
     /// Returns how many moves there are.
     pub async fn judge(&self, excuses: Excuses, discards: &[Discard]) -> Result<usize, Violation> {
         let receipts = self.0.receipts.take();

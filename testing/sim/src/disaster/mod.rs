@@ -7,7 +7,7 @@ mod books;
 
 use std::time::Duration;
 
-use base::GroupId;
+use base::{GroupId, Timestamp};
 use futures_util::future::join;
 use node::{Discard, Later, Loss, RecoverError, SplitOrder};
 use simhost::{Random, Sim};
@@ -83,6 +83,7 @@ impl Disaster<'_> {
         let (cluster, random) = (&self.cluster, &self.random);
         let (loses_shard, loses_oracle) =
             random.pick(&[(true, false), (true, false), (false, true), (true, true)]);
+        let before_the_books = Timestamp::ZERO + self.sim.host().wall_clock();
         let books = Books::open(cluster, random.fork(), !loses_oracle).await;
         self.pause(&[1500, 2500]).await;
         if random.chance(0.3) {
@@ -112,6 +113,11 @@ impl Disaster<'_> {
         if lag == Lag::None && loss.is_some() && victims.iter().all(|it| it.0[2].is_buried()) {
             return Err(Violation(format!("a copy that had kept up cost {loss:?}")));
         }
+        // Diverged logs go back to some seconds before they parted, and the cluster may be younger than that.
+        if matches!(loss, Some(Loss::After(cut)) if cut < before_the_books) {
+            self.demand("serve again", books.check_gone()).await??;
+            return Ok(self.summary(0));
+        }
         self.demand("commit again", books.close()).await?;
         let excuses = Excuses {
             loss,
@@ -121,12 +127,16 @@ impl Disaster<'_> {
         let commits = self
             .demand("show its books", books.judge(excuses, &discards))
             .await??;
-        Ok(Summary {
+        Ok(self.summary(commits))
+    }
+
+    fn summary(&self, commits: usize) -> Summary {
+        Summary {
             transactions: commits,
             commits: commits as u64,
             virtual_time: self.sim.now(),
             fingerprint: self.sim.fingerprint(),
-        })
+        }
     }
 
     async fn order_a_split(&self) {

@@ -255,7 +255,12 @@ impl Saboteur {
     /// its role is struck first, and the second only once the survivors of the first can all vote.
     pub async fn disable_minority(&self) {
         self.mid_burst().await;
-        // A node may have restarted meanwhile, to drop a damaged store. It would be a second absentee.
+        // A node that restarts to drop a damaged store would be a second absentee. It goes on serving
+        // while it winds down, so it has yet to catch up even if it looks as though it had.
+        let is_leaving = |member: &Member| member.node().is_some_and(|it| it.is_winding_down());
+        while self.cluster.members().any(is_leaving) {
+            self.host.sleep(Duration::from_millis(5)).await;
+        }
         self.cluster.caught_up().await;
         let mut roles = [
             Vec::from_iter(self.cluster.living_data_nodes().cloned()),

@@ -13,11 +13,15 @@
 //!
 //! What is carried then never exceeds the limit. Coordinators keep to the share, so the hard bounds in
 //! [`Budget::admit`] are met only in the moment after a sudden change.
+//!
+//! Nothing says how fast the oracles' disks and links are. So the limit starts at the configured rate,
+//! and is [lowered](super::congestion) for as long as entries queue on their way through the log.
 
 use std::time::Duration;
 
 use base::Instant;
 
+use super::congestion::Congestion;
 use crate::Settings;
 use crate::protocol::Share;
 
@@ -25,6 +29,11 @@ use crate::protocol::Share;
 const PERIOD: Duration = Duration::from_millis(100);
 /// What a commit is taken to carry, for want of recent ones: about a transfer's three rows.
 const TYPICAL_COMMIT_BYTES: f64 = 300.0;
+/// The weight of one period's commits in the running mean of their size.
+const SAMPLE_WEIGHT: f64 = 1.0 / 4.0;
+/// The weight of the typical size, in a period in which no rows were offered. That is usually because the
+/// share was none, and to forget wide rows quickly would let them all in again several times a second.
+const GUESS_WEIGHT: f64 = 1.0 / 128.0;
 
 pub struct Budget {
     bytes_per_second: u64,
@@ -33,6 +42,7 @@ pub struct Budget {
     /// A running mean over the commits that were offered with rows.
     commit_bytes: f64,
     share: Share,
+    congestion: Congestion,
     is_disk_filling: bool,
     /// Rows that have been admitted, and are not yet held since their entry is not committed.
     uncommitted_bytes: u64,
@@ -56,6 +66,7 @@ impl Budget {
             period: Period::starting(now),
             commit_bytes: TYPICAL_COMMIT_BYTES,
             share: Share::ALL,
+            congestion: Congestion::new(now),
             is_disk_filling,
             uncommitted_bytes: 0,
         }
@@ -71,13 +82,14 @@ impl Budget {
         let elapsed = now - self.period.start;
         if elapsed >= PERIOD {
             let ended = std::mem::replace(&mut self.period, Period::starting(now));
-            let sample = match ended.offered_commits {
-                0 => TYPICAL_COMMIT_BYTES,
-                commits => ended.offered_bytes as f64 / commits as f64,
+            let (sample, weight) = match ended.offered_commits {
+                0 => (TYPICAL_COMMIT_BYTES, GUESS_WEIGHT),
+                commits => (ended.offered_bytes as f64 / commits as f64, SAMPLE_WEIGHT),
             };
-            self.commit_bytes += (sample - self.commit_bytes) / 4.0;
+            self.commit_bytes += (sample - self.commit_bytes) * weight;
             let demand = ended.decisions as f64 * self.commit_bytes / elapsed.as_secs_f64();
-            self.share = Share::of(2.0 - demand / self.bytes_per_second as f64);
+            let limit = self.bytes_per_second as f64 * self.congestion.end_period(now);
+            self.share = Share::of(2.0 - demand / limit);
             self.is_disk_filling = is_disk_filling();
         }
         self.period.decisions += count as u64;
@@ -108,8 +120,10 @@ impl Budget {
         fits
     }
 
-    pub fn note_committed(&mut self, bytes: u64) {
+    /// An entry with this many admitted bytes has been committed, this long after it was appended.
+    pub fn note_committed(&mut self, bytes: u64, wait: Duration) {
         self.uncommitted_bytes -= bytes;
+        self.congestion.note_wait(wait);
     }
 }
 
@@ -146,7 +160,7 @@ mod tests {
                     continue;
                 }
                 match budget.admit(bytes, 0) {
-                    true => budget.note_committed(bytes),
+                    true => budget.note_committed(bytes, Duration::ZERO),
                     false => declined += u64::from(millisecond >= 2000),
                 }
             }
@@ -165,6 +179,73 @@ mod tests {
         let (share, declined) = offer(budget, now, 3_000, 30_000);
         assert!(share < Share::ALL, "{share:?}, and {declined} declined");
         assert_eq!(offer(budget, now, 3_000, 300), (Share::ALL, 0));
+    }
+
+    /// What a steady load met in its last ten seconds.
+    #[derive(Debug)]
+    struct Steady {
+        /// The least and the most that was carried in a second, as a fraction of the commits.
+        carried: (f64, f64),
+        declined: u64,
+        mean_wait: Duration,
+    }
+
+    /// Offers `rate` commits a second for half a minute. Each entry takes `round_trip`, and waits for
+    /// a disk that writes `disk_rate` bytes a second. No more commits come while 4,096 are waiting.
+    fn settle(rate: u64, bytes: u64, disk_rate: u64, round_trip: Duration) -> Steady {
+        let (mut now, tick) = (Instant::default(), Duration::from_millis(1));
+        let budget = &mut Budget::new(&settings(), now, false);
+        let (mut backlog, mut turn, mut declined) = (0_u64, 0_u64, 0);
+        let (mut fractions, mut waits) = (Vec::new(), Duration::ZERO);
+        for second in 0..30 {
+            let mut carried = 0;
+            for _ in 0..1000 {
+                now = now + tick;
+                backlog = backlog.saturating_sub(disk_rate / 1000);
+                let count = (rate / 1000).min(4096_u64.saturating_sub(backlog / bytes));
+                budget.note_decisions(count as usize, now, || false);
+                let (share, mut admitted) = (budget.share(0), 0);
+                for _ in 0..count {
+                    turn += 101;
+                    if share.includes(|| turn) {
+                        match budget.admit(bytes, 0) {
+                            true => admitted += 1,
+                            false => declined += u64::from(second >= 20),
+                        }
+                    }
+                }
+                (backlog, carried) = (backlog + admitted * bytes, carried + admitted);
+                let wait = Duration::from_secs_f64(backlog as f64 / disk_rate as f64);
+                budget.note_committed(admitted * bytes, round_trip + wait);
+                waits += wait * u32::from(second >= 20);
+            }
+            fractions.extend((second >= 20).then_some(carried as f64 / rate as f64));
+        }
+        fractions.sort_by(f64::total_cmp);
+        Steady {
+            carried: (fractions[0], fractions[9]),
+            declined,
+            mean_wait: waits / 10_000,
+        }
+    }
+
+    #[test]
+    fn wide_rows_that_are_far_past_the_budget_do_not_make_the_share_swing() {
+        let steady = settle(40_000, 4000, 1 << 30, Duration::from_millis(1));
+        assert!(
+            steady.carried.1 < 0.01 && steady.declined == 0,
+            "{steady:?}"
+        );
+    }
+
+    #[test]
+    fn a_slow_disk_lowers_the_share_to_what_it_can_write_and_a_long_round_trip_does_not() {
+        let steady = settle(50_000, 300, 6_000_000, Duration::from_millis(1));
+        let (least, most) = steady.carried;
+        assert!(0.25 < least && most < 0.45, "{steady:?}");
+        assert!(steady.mean_wait < Duration::from_millis(15), "{steady:?}");
+        let far = settle(50_000, 300, 1 << 30, Duration::from_millis(70));
+        assert_eq!(far.carried, (1.0, 1.0));
     }
 
     #[test]

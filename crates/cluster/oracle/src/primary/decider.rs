@@ -140,12 +140,14 @@ impl Decider {
         carried_bytes: u64,
         has_watermark: bool,
     ) {
+        let appended = self.host.now();
         let Ok(position) = entry.committed().await else {
             return;
         };
         self.receipts.answer(receipt, Progress::Committed(position));
         self.tail.borrow_mut().note_committed(&records);
-        (self.carrier.borrow_mut().budget).note_committed(carried_bytes);
+        (self.carrier.borrow_mut().budget)
+            .note_committed(carried_bytes, self.host.now() - appended);
         self.tail_shrank.notify();
         if has_watermark {
             self.watermark_rose.notify();

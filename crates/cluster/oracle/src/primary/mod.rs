@@ -2,6 +2,7 @@
 
 mod budget;
 mod carrier;
+mod congestion;
 mod decider;
 mod issuer;
 mod tail;

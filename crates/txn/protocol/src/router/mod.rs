@@ -144,10 +144,7 @@ impl Router {
             }
             let copy = revised.as_deref().unwrap_or(request);
             let reply = way.call_costly(copy, V::TIMEOUT).await;
-            let is_unserved = matches!(
-                reply,
-                Ok(Err(Refusal::NotLeader(_))) | Err(CallError::Unreachable | CallError::Silent)
-            );
+            let is_unserved = is_unserved(&reply);
             let names_a_leader = matches!(&reply, Ok(Err(Refusal::NotLeader(Some(leader))))
                 if !self.link_to(leader).is_out_of_reach());
             match reply {
@@ -331,6 +328,13 @@ impl Router {
     fn replicas(&self, shard: ShardId) -> Vec<Address> {
         (self.0.route_cache.borrow()).replicas(&self.0.placement.map(), shard)
     }
+}
+
+fn is_unserved<Answer>(reply: &Result<Result<Answer, Refusal>, CallError>) -> bool {
+    matches!(
+        reply,
+        Ok(Err(Refusal::NotLeader(_))) | Err(CallError::Unreachable | CallError::Silent)
+    )
 }
 
 /// One node that dies while it has a request, or falls silent under a heavy one, is a failover. After

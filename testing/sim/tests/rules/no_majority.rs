@@ -74,34 +74,39 @@ fn so_does_one_whose_machines_are_silent() {
 /// after that must be served, whichever replica the coordinator was about to ask.
 #[test]
 fn the_first_request_after_a_long_outage_finds_the_new_leader() {
-    for further_failures in 0..3 {
-        let sim = &Sim::new(0);
-        sim.run(async {
-            let layout = Layout {
-                shards: 1,
-                ..Layout::default()
-            };
-            let cluster = Cluster::start(sim, &layout).await;
-            let mut client = cluster.connect(0).await.unwrap();
-            let table = "CREATE TABLE t (id bigint PRIMARY KEY)";
-            client.execute(table).await.unwrap();
-            client.execute("TABLE t").await.unwrap();
-            let holders = cluster.holders(cluster.shards[0].id.into());
-            for (place, holder) in holders.iter().enumerate() {
-                (holders[..place].iter()).for_each(|other| cluster.network.cut(holder, other));
-            }
+    prove(&["give-up-despite-a-hint"], |bug| {
+        (0..3).for_each(|further_failures| outlast_an_outage(further_failures, bug));
+    });
+}
+
+fn outlast_an_outage(further_failures: usize, bug: Option<&'static str>) {
+    let sim = &Sim::new(0);
+    sim.run(async {
+        let layout = Layout {
+            shards: 1,
+            ..Layout::default()
+        };
+        let cluster = Cluster::start(sim, &layout).await;
+        let mut client = cluster.connect(0).await.unwrap();
+        let table = "CREATE TABLE t (id bigint PRIMARY KEY)";
+        client.execute(table).await.unwrap();
+        client.execute("TABLE t").await.unwrap();
+        let holders = cluster.holders(cluster.shards[0].id.into());
+        for (place, holder) in holders.iter().enumerate() {
+            (holders[..place].iter()).for_each(|other| cluster.network.cut(holder, other));
+        }
+        sim.sleep(SECOND).await;
+        let began = sim.now();
+        while sim.now() - began < 25 * SECOND {
+            assert_eq!(state(client.execute("TABLE t").await), "40001");
             sim.sleep(SECOND).await;
-            let began = sim.now();
-            while sim.now() - began < 25 * SECOND {
-                assert_eq!(state(client.execute("TABLE t").await), "40001");
-                sim.sleep(SECOND).await;
-            }
-            for _ in 0..further_failures {
-                assert_eq!(state(client.execute("TABLE t").await), "40001");
-            }
-            cluster.heal();
-            sim.sleep(2 * SECOND).await;
-            client.execute("TABLE t").await.unwrap();
-        });
-    }
+        }
+        for _ in 0..further_failures {
+            assert_eq!(state(client.execute("TABLE t").await), "40001");
+        }
+        probe::plant(bug);
+        cluster.heal();
+        sim.sleep(2 * SECOND).await;
+        client.execute("TABLE t").await.unwrap();
+    });
 }

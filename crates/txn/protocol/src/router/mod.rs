@@ -146,7 +146,7 @@ impl Router {
             let reply = way.call_costly(copy, V::TIMEOUT).await;
             let is_unserved = is_unserved(&reply);
             let names_a_leader = matches!(&reply, Ok(Err(Refusal::NotLeader(Some(leader))))
-                if !self.link_to(leader).is_out_of_reach());
+                if !self.link_to(leader).is_out_of_reach() && !base::planted!("give-up-despite-a-hint"));
             match reply {
                 Err(CallError::TimedOut) if V::WAITS_FOR_LOCKS => deadline = None,
                 Err(CallError::Severed) if V::EVALUATES => {

@@ -153,6 +153,7 @@ fn mark(shard: usize) -> Mark {
     };
     let rows = vec![shard as u8].into();
     Mark {
+        is_awaited: false,
         latest_seen,
         carried: Carried { tenure, rows },
         watchers,

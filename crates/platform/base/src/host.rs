@@ -57,6 +57,8 @@ pub trait Scheduler {
     fn spawn(&self, task: LocalFuture<'static, ()>);
     /// Resolves once the tasks that are ready to run, and any earlier phase, have had their turn.
     fn end_of_turn(&self, phase: Phase) -> LocalFuture<'static, ()>;
+    /// See [`Host::stay_awake`].
+    fn stay_awake(&self) {}
     /// Runs `job` where it cannot hold up this thread.
     fn offload(&self, pool: Pool, job: Box<dyn FnOnce() + Send>);
     /// Starts a further event loop, which shares this one's clock and lasts as long as the process.
@@ -172,6 +174,19 @@ impl Host {
     /// Lets every ready task run first. This is how work gathers into batches without a timer.
     pub fn end_of_turn(&self, phase: Phase) -> LocalFuture<'static, ()> {
         self.0.end_of_turn(phase)
+    }
+
+    /// Says that a message is due in a moment, for which many others are waiting in turn. This thread
+    /// then polls for a few milliseconds, however little else it has to do, if a core can be spared.
+    pub fn stay_awake(&self) {
+        self.0.stay_awake();
+    }
+
+    /// Resolves once all that is ready to be sent has left.
+    pub async fn after_sending(&self) {
+        // The links send in the first of these phases, in no order with this task.
+        self.end_of_turn(Phase::Send).await;
+        self.end_of_turn(Phase::Act).await;
     }
 
     /// Lets other tasks run, after a slice of effort. Only one of the tasks that wait here goes on

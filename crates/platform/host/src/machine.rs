@@ -182,6 +182,10 @@ impl Scheduler for Machine {
         Box::pin(self.turns.clone().reach(phase))
     }
 
+    fn stay_awake(&self) {
+        crate::polling::stay_awake();
+    }
+
     fn offload(&self, pool: Pool, job: Box<dyn FnOnce() + Send>) {
         match pool {
             Pool::Brief => self.runtime.spawn_blocking(job),

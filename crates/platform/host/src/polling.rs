@@ -6,12 +6,13 @@
 //!
 //! | condition | judged by |
 //! |---|---|
-//! | it is busy | most of its recent pauses were short, and it has had no lull for a while |
+//! | it is busy | most of its recent pauses were short, and it has had no lull for a while; or a task has asked it to [stay awake](stay_awake) |
 //! | a core can be spared | it has hardly waited to run, or [a core's worth of time is idle](crate::idle_cores) |
 //! | its container can afford it | the control group's [quota](crate::quota) |
 //!
 //! See journal/wake-ups.md.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 use std::{fs, mem, thread};
 
@@ -31,6 +32,18 @@ const SUSTAINED: Duration = Duration::from_millis(100);
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 /// A thread that waits to run for more than this fraction of the time that it runs is sharing its core.
 const MAX_WAITING_RATIO: f64 = 0.125;
+
+/// How long a thread counts as busy once it has been asked to stay awake: a client's round trip, or a commit.
+const VIGIL: Duration = Duration::from_millis(2);
+
+thread_local! {
+    static AWAKE_UNTIL: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+/// For a thread that is too seldom busy to poll, but whose next message holds up many others.
+pub fn stay_awake() {
+    AWAKE_UNTIL.set(Some(Instant::now() + VIGIL));
+}
 
 pub struct Poller {
     pace: Pace,
@@ -68,7 +81,8 @@ impl Poller {
     /// Pauses until there is work. `sleep` must resolve once `has_work` is true.
     pub async fn pause(&mut self, has_work: impl Fn() -> bool, sleep: impl Future<Output = ()>) {
         let began = Instant::now();
-        if self.pace.is_busy(began) && !has_work() && self.may_poll(began) {
+        let is_busy = self.pace.is_busy(began) || AWAKE_UNTIL.get() > Some(began);
+        if is_busy && !has_work() && self.may_poll(began) {
             while !has_work() && began.elapsed() < MAX_POLL {
                 // The kernel often queues a thread that this one has woken behind it, on the same core.
                 thread::yield_now();

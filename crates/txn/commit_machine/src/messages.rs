@@ -22,6 +22,8 @@ pub struct Mark {
     pub carried: Carried,
     /// See [`Prepared::watchers`].
     pub watchers: Vec<Ticket>,
+    /// Whether others are queued for a row that it has written. It is only a hint, to make haste.
+    pub is_awaited: bool,
 }
 
 /// What a shard that has prepared needs the oracle to know.

@@ -73,16 +73,16 @@ impl Transaction {
             Box::pin(self.take_up(locks)).await?;
         }
         let promises = self.take_promises();
+        let is_awaited = promises.as_ref().is_some_and(|it| it.is_awaited());
+        if is_awaited {
+            self.shared.host.stay_awake();
+        }
         let ticket = match &promises {
             Some(promises) => promises.ticket,
             None => self.take_ticket().await?,
         };
         let reads = self.take_reads();
-        let terms = Terms {
-            planned: (self.reach == Reach::Rows).then(|| self.first_epoch()),
-            changes_catalog: self.reach == Reach::Catalog,
-            gap: self.log.gap(),
-        };
+        let terms = self.terms();
         let mut owner = Validator {
             committing: Committing::new(&self, Commit::new(self.id, ticket, terms)),
             watches: None,
@@ -100,6 +100,11 @@ impl Transaction {
         let reason = match drive(&self.shared.oracle, &mut owner, action).await {
             Ending::Committed(at) => {
                 self.xid.get().inspect(|it| it.note_removed());
+                drop(owner);
+                if is_awaited {
+                    // A whole queue waits for the shards to be told, and only one client for its answer.
+                    Box::pin(self.shared.host.after_sending()).await;
+                }
                 return Ok(Some(at));
             }
             Ending::Unknown => return Err(TxnError::OutcomeUnknown.into()),
@@ -119,6 +124,14 @@ impl Transaction {
             Box::pin(self.let_go()).await?;
         }
         Ok(())
+    }
+
+    fn terms(&self) -> Terms {
+        Terms {
+            planned: (self.reach == Reach::Rows).then(|| self.first_epoch()),
+            changes_catalog: self.reach == Reach::Catalog,
+            gap: self.log.gap(),
+        }
     }
 
     async fn take_ticket(&self) -> Result<Ticket, TxnError> {

@@ -41,6 +41,12 @@ impl Shared {
 }
 
 impl Promises {
+    /// Whether some shard has said that others are queued for its rows.
+    pub fn is_awaited(&self) -> bool {
+        let mut answers = self.shares.iter().filter_map(|it| it.1.as_ref());
+        answers.any(|(_, mark)| mark.is_awaited)
+    }
+
     /// Each range of slots that has been written, with its promise.
     pub fn into_marks(self) -> impl Iterator<Item = (SlotRange, Mark)> {
         (self.shares.into_iter()).filter_map(|(slots, answer)| Some((slots, answer?.1)))
@@ -62,6 +68,14 @@ impl Transaction {
                     shares: Vec::with_capacity(3),
                 }))
             });
+        }
+    }
+
+    /// Notes a shard's answer to a write. While others are queued behind it, each wake-up of this thread delays them all.
+    pub(crate) fn note_mark(&mut self, slots: SlotRange, progress: Progress, mark: Option<Mark>) {
+        self.marks.note_answer(slots, progress, mark);
+        if matches!(&self.marks, Marks::Gathering(promises) if promises.is_awaited()) {
+            self.shared.host.stay_awake();
         }
     }
 
@@ -106,7 +120,7 @@ impl Marks {
     }
 
     /// A shard that has once declined to mark will not do so later.
-    pub fn note_answer(&mut self, slots: SlotRange, progress: Progress, mark: Option<Mark>) {
+    fn note_answer(&mut self, slots: SlotRange, progress: Progress, mark: Option<Mark>) {
         if let Self::Gathering(promises) = self {
             match (promises.shares.iter_mut().find(|it| it.0 == slots)).zip(mark) {
                 Some(((_, answer), mark)) => *answer = Some((progress, mark)),

@@ -508,7 +508,7 @@ impl Transaction {
             if let Some((wrote, mark)) = answer {
                 let slots = write.route().slots;
                 self.progress.set(slots, wrote.progress);
-                self.marks.note_answer(slots, wrote.progress, mark.take());
+                self.note_mark(slots, wrote.progress, mark.take());
                 (self.snapshot.unproven.upgrade()).inspect(|it| it.note_lease(wrote.lease));
                 if wrote.has_met_newer {
                     self.statement().inspect(|it| it.note_newer());

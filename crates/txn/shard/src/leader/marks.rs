@@ -30,6 +30,7 @@ impl Leader {
     pub fn mark(self: &Rc<Self>, participant: &Rc<Participant>, stage: Stage) -> Option<Mark> {
         let (txn, ticket) = (participant.txn, stage.mark().expect("it is a mark"));
         self.carrying.note_use(ticket.0);
+        let is_running = stage.is_running();
         let is_marked = participant.stage().mark() == Some(ticket);
         let may_mark = self.may_mark()
             && (is_marked || matches!(participant.stage(), Stage::Writing))
@@ -49,7 +50,13 @@ impl Leader {
                 true => Vec::new(),
                 false => verbs::watchers(self, participant, ticket),
             },
+            is_awaited: is_running && self.is_awaited(participant),
         })
+    }
+
+    fn is_awaited(&self, participant: &Participant) -> bool {
+        let (locks, keys) = (self.locks.borrow(), participant.holdings.keys());
+        (keys.iter()).any(|key| locks.get(key).is_some_and(|lock| lock.queue.len() > 0))
     }
 
     /// Whether the participant may be marked under `ticket`, which the lease must cover. A late copy of a

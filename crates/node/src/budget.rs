@@ -18,6 +18,11 @@ const BYTES_PER_CLIENT_THREAD: usize = 256 << 20;
 /// About as many cores as one thread can carry the links of.
 const MAX_CORES: usize = 8;
 const MAX_CLIENT_THREADS: usize = 16;
+/// The rows that an oracle carries in a second, for each processor. A rented machine's disk and network
+/// grow with its processors. The oracle carries less if they turn out to be slower.
+const CARRIED_BYTES_PER_PROCESSOR: u64 = 8 << 20;
+/// About 200,000 transfers a second, whose rows take over half of the primary's one thread.
+const MAX_CARRIED_BYTES_PER_SECOND: u64 = 64 << 20;
 
 /// A machine, or the part of one that a node may count on.
 #[derive(Clone, Copy, Debug)]
@@ -58,7 +63,22 @@ impl Share {
             budget.settings.rows.max_bytes += surplus_bytes / 5 * 2;
             budget.store_bytes += surplus_bytes / 3;
         }
+        if role == Role::Oracle {
+            self.size_carrying(&mut budget);
+        }
         budget
+    }
+
+    /// Rows are held for about a third of a second, and none is taken on once half of their room is used.
+    fn size_carrying(self, budget: &mut Budget) {
+        let settings = &mut budget.settings.oracle;
+        settings.max_held_bytes = budget.memory_bytes as u64 / 8;
+        settings.carried_bytes_per_second = (self.processors as u64 * CARRIED_BYTES_PER_PROCESSOR)
+            .clamp(
+                oracle::CARRIED_BYTES_PER_SECOND,
+                MAX_CARRIED_BYTES_PER_SECOND,
+            )
+            .min(settings.max_held_bytes / 2);
     }
 
     /// It leaves room for a burst, for the system's cache of files, and for a node of each other role.
@@ -175,6 +195,23 @@ mod tests {
         assert_eq!(defaults(64, 256 << 10, Role::Data), (8, 128 << 10));
         assert_eq!(defaults(64, 256 << 10, Role::Coordinator), (16, 16 << 10));
         assert_eq!(defaults(64, 256 << 10, Role::Oracle), (1, 1024));
+    }
+
+    #[test]
+    fn an_oracle_carries_as_much_as_its_processors_and_its_memory_suit() {
+        let carrying = |processors, memory_mib: usize| {
+            let share = Share {
+                processors,
+                memory_bytes: memory_mib << 20,
+            };
+            let budget = share.budget(Role::Oracle, (None, None), NonZeroU8::MAX);
+            let oracle = budget.settings.oracle;
+            [oracle.carried_bytes_per_second, oracle.max_held_bytes].map(|it| it >> 20)
+        };
+        assert_eq!(carrying(1, 2048), [16, 128]);
+        assert_eq!(carrying(4, 16 << 10), [32, 128]);
+        assert_eq!(carrying(64, 256 << 10), [64, 128]);
+        assert_eq!(carrying(64, 256), [16, 32]);
     }
 
     #[test]

@@ -120,8 +120,8 @@ pub struct Settings {
     /// How fast commits may carry rows through the oracle. Under a load that would need twice this,
     /// none does.
     ///
-    /// Zero turns carrying off, and is the default until the fault searches have run clean with it on.
-    /// [`CARRIED_BYTES_PER_SECOND`] saves small commits one of their two syncs (`journal/carried-commit-model.md`).
+    /// Zero turns carrying off. A real node is given a rate that suits its machine, by `node::Share::budget`.
+    /// A simulated one carries only if its test says so, since many tests stage faults around prepares.
     pub carried_bytes_per_second: u64,
     /// How much the carried rows that shards have yet to log may take, in memory and again in the store.
     pub max_held_bytes: u64,

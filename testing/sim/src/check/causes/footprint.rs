@@ -198,7 +198,7 @@ impl Linked {
 }
 
 impl Footprint {
-    fn shares_a_table_with(&self, other: &Self) -> bool {
+    pub fn shares_a_table_with(&self, other: &Self) -> bool {
         self.tables.iter().any(|it| other.tables.contains(it))
     }
 

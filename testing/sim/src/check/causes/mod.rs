@@ -234,7 +234,8 @@ impl Case<'_> {
         let Settings {
             shard, postgres, ..
         } = &self.run.settings;
-        let is_row_crowded = self.contenders() >= shard.max_crowd.max(1);
+        let rivals = self.contenders().max(self.others_at_a_gate());
+        let is_row_crowded = rivals >= shard.max_crowd.max(1);
         self.run.may_overload && (is_row_crowded || self.neighbours() >= postgres.max_running)
     }
 

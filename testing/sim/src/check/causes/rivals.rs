@@ -75,6 +75,24 @@ impl<'a> Case<'a> {
         self.others(self.failed.span()).filter(contends).count()
     }
 
+    /// How many others may have queued with the victim to remove a table's gate, which is one row. Every
+    /// writer of the table tries that, once a definition has been left running and has abandoned its gate.
+    pub(super) fn others_at_a_gate(&self) -> usize {
+        let now = self.failed.ended;
+        let queued_beside = |ours: &Step<'_>| {
+            let is_alike = |step: &Step<'_>| step.footprint.shares_a_table_with(&ours.footprint);
+            let defines = |it: &Step<'_>| it.footprint.access == Access::Define && is_alike(it);
+            let has_gate = (self.attempts.iter())
+                .any(|it| it.was_left_running() && it.steps_by(now).any(defines));
+            let writes = |rival: &&Attempt<'_>| {
+                has_gate && (rival.steps_by(now)).any(|it| rival.locks(it) && is_alike(it))
+            };
+            self.others(self.failed.span()).filter(writes).count()
+        };
+        let wanted = self.failed_steps().filter(|it| self.victim.locks(it));
+        wanted.map(queued_beside).max().unwrap_or(0)
+    }
+
     /// How many others may have been running on the victim's coordinator.
     pub(super) fn neighbours(&self) -> usize {
         let coordinator = self.victim.conversation.coordinator;

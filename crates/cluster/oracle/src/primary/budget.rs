@@ -31,9 +31,11 @@ const PERIOD: Duration = Duration::from_millis(100);
 const TYPICAL_COMMIT_BYTES: f64 = 300.0;
 /// The weight of one period's commits in the running mean of their size.
 const SAMPLE_WEIGHT: f64 = 1.0 / 4.0;
-/// The weight of the typical size, in a period in which no rows were offered. That is usually because the
-/// share was none, and to forget wide rows quickly would let them all in again several times a second.
+/// The weight of the typical size, in a period in which no rows were offered. To forget wide rows quickly
+/// would let them all in again several times a second.
 const GUESS_WEIGHT: f64 = 1.0 / 128.0;
+/// While only their width keeps commits from being carried, this many are, to see whether they are still wide.
+const SAMPLE_SHARE: f64 = 0.008;
 
 pub struct Budget {
     bytes_per_second: u64,
@@ -87,9 +89,11 @@ impl Budget {
                 commits => (ended.offered_bytes as f64 / commits as f64, SAMPLE_WEIGHT),
             };
             self.commit_bytes += (sample - self.commit_bytes) * weight;
-            let demand = ended.decisions as f64 * self.commit_bytes / elapsed.as_secs_f64();
+            let rate = ended.decisions as f64 / elapsed.as_secs_f64();
             let limit = self.bytes_per_second as f64 * self.congestion.end_period(now);
-            self.share = Share::of(2.0 - demand / limit);
+            let share_for = |commit_bytes: f64| 2.0 - rate * commit_bytes / limit;
+            let sample = share_for(TYPICAL_COMMIT_BYTES).min(SAMPLE_SHARE);
+            self.share = Share::of(share_for(self.commit_bytes).max(sample));
             self.is_disk_filling = is_disk_filling();
         }
         self.period.decisions += count as u64;

@@ -123,7 +123,10 @@ impl Admin {
         }
         let status = self.persist(deadline, || self.check_serving()).await?;
         match status.shards.iter().map(|it| it.group.replicas.len()).min() {
-            Some(found) if found != copies => Err(InitError::CopiedOtherwise(found)),
+            // Any other count is that of a shard whose replicas are being moved.
+            Some(found @ (REPLICAS | MAX_COPIES)) if found != copies => {
+                Err(InitError::CopiedOtherwise(found))
+            }
             _ if regions.is_empty() => Ok(status),
             _ => {
                 self.prefer_regions(regions).await?;

@@ -20,9 +20,9 @@ const MAX_CORES: usize = 8;
 const MAX_CLIENT_THREADS: usize = 16;
 /// The rows that an oracle carries in a second, for each processor. A rented machine's disk and network
 /// grow with its processors. The oracle carries less if they turn out to be slower.
-const CARRIED_BYTES_PER_PROCESSOR: u64 = 8 << 20;
-/// About 200,000 transfers a second, whose rows take over half of the primary's one thread.
-const MAX_CARRIED_BYTES_PER_SECOND: u64 = 64 << 20;
+const CARRIED_BYTES_PER_PROCESSOR: u64 = 16 << 20;
+/// More than one machine's transfers need. Carrying won there at every load that was tried.
+const MAX_CARRIED_BYTES_PER_SECOND: u64 = 128 << 20;
 
 /// A machine, or the part of one that a node may count on.
 #[derive(Clone, Copy, Debug)]
@@ -72,12 +72,9 @@ impl Share {
     /// Rows are held for about a third of a second, and none is taken on once half of their room is used.
     fn size_carrying(self, budget: &mut Budget) {
         let settings = &mut budget.settings.oracle;
-        settings.max_held_bytes = budget.memory_bytes as u64 / 8;
+        settings.max_held_bytes = budget.memory_bytes as u64 / 4;
         settings.carried_bytes_per_second = (self.processors as u64 * CARRIED_BYTES_PER_PROCESSOR)
-            .clamp(
-                oracle::CARRIED_BYTES_PER_SECOND,
-                MAX_CARRIED_BYTES_PER_SECOND,
-            )
+            .min(MAX_CARRIED_BYTES_PER_SECOND)
             .min(settings.max_held_bytes / 2);
     }
 
@@ -208,10 +205,10 @@ mod tests {
             let oracle = budget.settings.oracle;
             [oracle.carried_bytes_per_second, oracle.max_held_bytes].map(|it| it >> 20)
         };
-        assert_eq!(carrying(1, 2048), [16, 128]);
-        assert_eq!(carrying(4, 16 << 10), [32, 128]);
-        assert_eq!(carrying(64, 256 << 10), [64, 128]);
-        assert_eq!(carrying(64, 256), [16, 32]);
+        assert_eq!(carrying(1, 2048), [16, 256]);
+        assert_eq!(carrying(4, 16 << 10), [64, 256]);
+        assert_eq!(carrying(64, 256 << 10), [128, 256]);
+        assert_eq!(carrying(64, 256), [32, 64]);
     }
 
     #[test]

@@ -145,8 +145,7 @@ impl Router {
             let copy = revised.as_deref().unwrap_or(request);
             let reply = way.call_costly(copy, V::TIMEOUT).await;
             let is_unserved = is_unserved(&reply);
-            let names_a_leader = matches!(&reply, Ok(Err(Refusal::NotLeader(Some(leader))))
-                if !self.link_to(leader).is_out_of_reach() && !base::planted!("give-up-despite-a-hint"));
+            let names_a_leader = self.names_a_leader(&reply);
             match reply {
                 Err(CallError::TimedOut) if V::WAITS_FOR_LOCKS => deadline = None,
                 Err(CallError::Severed) if V::EVALUATES => {
@@ -264,6 +263,14 @@ impl Router {
             host.sleep(RETRY_PAUSE).await;
         }
         true
+    }
+
+    /// Whether `reply` is that of a follower, and points to a leader which may answer.
+    fn names_a_leader<Answer>(&self, reply: &Result<Result<Answer, Refusal>, CallError>) -> bool {
+        let Ok(Err(Refusal::NotLeader(Some(leader)))) = reply else {
+            return false;
+        };
+        !self.link_to(leader).is_out_of_reach() && !base::planted!("give-up-despite-a-hint")
     }
 
     fn is_hopeless(&self, shard: ShardId) -> bool {

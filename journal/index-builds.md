@@ -36,5 +36,7 @@ A writer that wants a key of a lot waits for that lot's commit. A coordinator th
 | unique, concurrently | 355 | 457 |
 | in a transaction | 478 | 311 |
 
+Since the port, one index on 200,000 rows has taken 242.8 ms against PostgreSQL's 133.2, at a load of about 55. It took 3,035.8 against 225.0 before.
+
 At a load of 110 builds took twice PostgreSQL's time, since their threads have low priority. In all they use about 4 µs of processor time a row. Of that, 42% is the three stores' flushing, merging, compacting and scrubbing, and 27% the nodes' own threads.
 At that load the p99 of 2,000 transfers a second was 0.6 s alone, and 3.1 s beside builds run back to back. Only the lane for large commands paces a build.

@@ -105,7 +105,7 @@ Simulated processors are infinitely fast, so these runs show only that latency s
 
 - **A deaf leader is still heard**, so nobody suspects it until it resigns, after 0.9 s. Its followers then waited their turns to stand. Across regions they now stand at once.
 - **A wrong guess:** the gaps fall near 0.8 s or near 1.25 s, and the 500 ms timeout of a call to the old primary seemed to explain it. Asking the other oracles sooner left them as they were. The slow transfers took just over the 1 s after which a whole transaction is tried again, so that is the likelier cause.
-- **The 1.63 s broke the test's first bound of 1.5 s.** A node that was being drained won the election, and handed over 0.3 s later. Central's clients had committed after 0.88 s, but west's met both changes. The system was not changed: the promise and the test now allow one region half a second more during a move.
+- **The 1.63 s broke the test's first bound of 1.5 s.** A node that was being drained won the election, and handed over 0.3 s later. Central's clients had committed after 0.88 s, but west's met both changes. For a while the promise and the test allowed one region half a second more during a move, until another order of events made both regions meet both changes. Now a new leader serves for a second before it hands over for a swap, and the first bound is back.
 - **`status` shows a demotion as soon as it is logged.** A story that restarted a region 70 ms later found two shards waiting for the lost region, as they must before a demotion has committed. It now waits the 6 s that the manual names.
 
 On real processes, in a debug build on a machine with three times as much work as cores, the drill's longest gaps were 1.15 s for a kill, 1.28 s for a freeze and 1.26 s for a cut. That is one run, and every promise was kept.

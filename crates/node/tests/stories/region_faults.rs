@@ -15,8 +15,6 @@ const SECOND: Duration = Duration::from_secs(1);
 const MAX_GAP_AFTER_A_RESTART: Duration = Duration::from_secs(3);
 /// How long the manual says that a node must have been down before others may restart without it.
 const DEMOTED_WITHIN: Duration = Duration::from_secs(6);
-/// What a second change of leader may add, for clients that are far from it.
-const HANDOVER: Duration = Duration::from_millis(500);
 const OUTAGE: Duration = Duration::from_secs(6);
 const ACCOUNTS: i64 = 1000;
 const LOAD: Load = Load {
@@ -129,17 +127,7 @@ fn survive(harm: Harm) {
             let gaps = payments.during(LOAD, story).await;
             payments.reconcile((region + 1) % 3).await;
             println!("{harm:?} with seed {seed}: gaps of {gaps:?}");
-            let [shorter, longer] = [gaps[0].min(gaps[1]), gaps[0].max(gaps[1])];
-            // A node that is being drained may win an election, and then hands over at once.
-            let handover = if seed / 6 == 1 {
-                HANDOVER
-            } else {
-                Duration::ZERO
-            };
-            assert!(
-                shorter <= harm.max_gap() && longer <= harm.max_gap() + handover,
-                "{gaps:?}"
-            );
+            assert!(gaps.iter().all(|it| *it <= harm.max_gap()), "{gaps:?}");
         });
     }
 }

@@ -18,6 +18,8 @@ use crate::message::{Condition, Message};
 const STEADY_TICKS: u32 = 30;
 /// A node that is stopping or sick, or holds up a swap of voters, cannot wait as long as that.
 const HURRIED_TICKS: u32 = 2;
+/// Across regions a swap waits this long, so that its handover does not prolong the outage that an election has just ended.
+const SETTLED_TICKS: u32 = 10;
 /// How long a handover may go without committing anything before the leader gives it up.
 const HANDOVER_TICKS: u32 = 5;
 
@@ -183,14 +185,18 @@ impl Group {
         let mut staying = voters.filter(|&node| Some(node) != outgoing);
         let must_go = self.context.is_leaving.get() || outgoing == Some(self.context.node);
         if leader_state.is_serving && must_go {
+            let ticks = match self.context.links.is_stretched() && !self.context.is_leaving.get() {
+                true => SETTLED_TICKS,
+                false => HURRIED_TICKS,
+            };
             // A preferred member that is about to be ready is worth a tick: it saves a second handover.
             let first = staying.clone().next();
             let is_nearly_ready =
-                |peer| (1..HURRIED_TICKS).contains(&leader_state.followers[&peer].steady_ticks);
+                |peer| (1..ticks).contains(&leader_state.followers[&peer].steady_ticks);
             if outgoing.is_some() && first.is_some_and(is_nearly_ready) {
                 return None;
             }
-            let ready = staying.filter(|&peer| is_ready(peer, HURRIED_TICKS));
+            let ready = staying.filter(|&peer| is_ready(peer, ticks));
             return ready.min_by_key(|&peer| !is_well(peer));
         }
         if leader_state.is_serving && self.context.commons.is_sick() {

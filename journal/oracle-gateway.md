@@ -68,8 +68,10 @@ Idle time is now added up over all cores, and a thread that polls already goes o
 | `interactive`, 64, without it | 18.3 | 19.0 |
 | `interactive`, 256, without it | 27.1 | 28.7 |
 | `idempotent`, 1,024 | 100.5 | 103.2. With no polling at all, 100.6 |
+| `idempotent`, 2,048, beside 34 other running threads of lower priority | 69.8 | 79.8. With none, 67.2 |
 
-The two `interactive` rows also had a change to the loop itself, which gained nothing alone.
+The two `interactive` rows also had a change to the loop itself, which gained nothing alone. The price is that more threads poll under a heavy load, for as long as a core is idle.
+So a transfer's CPU, as `top` or `bench/compare` counts it, rises with no more work done. 2,048 clients were not raced on a quiet machine.
 
 ## What gained nothing beside it
 
@@ -81,3 +83,67 @@ The two `interactive` rows also had a change to the loop itself, which gained no
 | the oracle makes an entry only when its last sync has ended | 20.8, and the decision rose to 1,074 µs. I had expected the three logs to fall into step |
 | the same, and the log's writer polls | 20.8 |
 | shards log carried rows every 20 ms, all at the same moment | 20.9. The oracle's sync took 305 µs against 313, so the shards' syncs hardly delay it |
+| decisions 100 µs apart with 16 in flight; 400 µs apart | 23.2; 23.3, in a later race in which 200 µs made 22.9 |
+| a thread that polls neither yields nor looks at its sockets again while it has work to send | 20.4, against 21.2 without. Its sends waited 10 µs and not 55, but the frames were thinner, and the data nodes were the limit |
+
+Holding a `Finish` back for the next frame to its node made 21.1 with 64 clients, and 31.6 against 29.7 with 256. It was not kept. That is about the noise, and with no timer finer than a millisecond
+it could keep a hot row locked for two more.
+
+Another race, without the counters, tried where the threads should run. It counted commits in `pg_stat_database`. Its rates were half as high again as any other race's, and I did not find out why, so only its ratios are given.
+
+| times the default | `interactive`, 64 | 256 | sysbench |
+|---|---|---|---|
+| one of a data node's three cores leaves its first thread; two do; all do | 0.94; 0.95; not run | 0.90; 0.97; 0.90 | not run; 0.90; not run |
+| all leave, and do not poll | 0.95 | 0.91 | 0.82 |
+| two leave, and only client threads yield as they poll | 0.97 | 0.90 | 0.88 |
+| two leave, and client threads never poll | | 0.81 | 0.51 |
+| every thread polls for 100 µs, and not for 1 ms | 0.65 | 0.80 | 0.50 |
+| 6 client threads with 64 clients, and 16 with 256, in a run of pgbench of their own | 0.59 | 0.93 | |
+
+So the rule by which cores move stays. With all of them on their own threads, a write's trip falls from 420 µs to 270. But 28 threads then poll on 32 cores, and the client threads lose as much by sharing theirs.
+
+The switches and counters were never fit to merge, and are in no commit.
+
+## Beside PostgreSQL
+
+This is `a643e5a4` with thin LTO and carried commits, so it includes other work of the same day. It ran in turn with PostgreSQL 15 and two standbys on 32 cores of their own, with a million accounts, for 4 or 5 s a run.
+Every audit was exact. **The host was busy in three of the six runs:** their virtual cores waited for 24 and 53 s in Ledgerline's first and third, and for 95 s in PostgreSQL's second.
+
+| thousands a second | Ledgerline's three runs | PostgreSQL's | times, by medians | by the fastest of each | the target |
+|---|---|---|---|---|---|
+| `interactive`, 64 | 18.0; 19.7; 18.2 | 18.9; 12.0; 18.0 | 1.01 | 1.05 | 1.1 |
+| `interactive`, 256 | 32.0; 34.1; 32.4 | 20.8; 16.1; 20.1 | 1.61 | 1.64 | 2 |
+| `orm`, 64 | 12.1; 12.4; 11.0 | 13.8; 11.1; 13.5 | 0.90 | 0.90 | 1 |
+| `orm`, 256 | 20.1; 20.0; 16.3 | 15.3; 13.3; 15.5 | 1.31 | 1.30 | 1.8 |
+| point read, 256 | 147; 220; 145 | 160; 120; 154 | 0.96 | 1.37 | 1.5 |
+
+```sh
+LEDGERLINE_CARRY_RATE=256MiB bench/compare target/release/ledgerline postgres-2 --accounts 1000000 --scripts interactive,orm --clients 64,256 --seconds 4
+LEDGERLINE_CARRY_RATE=256MiB bench/statements target/release/ledgerline postgres-2 --seconds 5
+```
+
+That machine had no sysbench, so the last two loads did not run there. They ran in turn on a shared one, **beside 28 other running threads**, for 3 and 4 s, on a build without LTO. TPC-C had four warehouses.
+
+| a second, 64 clients | Ledgerline | PostgreSQL | times that | the target |
+|---|---|---|---|---|
+| sysbench `oltp_read_write` | 680; 824; 776 | 5,315; 5,629; 5,680 | 0.14 | 0.6 |
+| TPC-C, all five kinds | 494; 648; 720 | 1,226; 1,647; 1,526 | 0.42 | 1 |
+
+On the same machine when it was quiet, and with tables half the size, sysbench had made 2,960, which is 0.37 of [PostgreSQL's earlier 8,000](wake-ups.md#the-race). So a crowded machine costs Ledgerline far more than PostgreSQL.
+Each of a transaction's hops must then wait for a core. I did not race the two rules for polling in that state.
+
+## What stands in the way
+
+| one transfer of 64, µs | today | the least | what is left |
+|---|---|---|---|
+| a timestamp | 159 | 70 | The gateway's own round trip is 67. The rest is the client thread's turn |
+| each of three writes | 420 | 70 | A frame waits 161 µs to be read. A data node's first thread is three quarters busy, and its cores take 75 µs for a transfer, of which the three writes are 27. The rest finishes, logs and applies it, in long turns |
+| the decision | 904 | 540 | A sync and a half, and three hops, would be the least. A log's write takes 518 µs for a sync of 313, and the batch waits 181 to leave |
+| the client's five round trips | 820 | 500 | |
+| in all | 3,143 | 1,320 | PostgreSQL's median is 3,350 |
+
+With 64 clients, the largest gain left is to let a write go ahead of a core's logging and applying. With 256 the client threads are the limit: a frame waits 270 µs for one to read it.
+Their profile is flat, with a fifth in `send`.
+
+Sysbench makes 60 requests of shards and takes 14 timestamps for each transaction, and 36 of the requests are scans. One request for all of a node's shards was not built. By the profile, fetching pages is about an eighth of a client thread,
+so it could not close the gap alone. Nothing here was timed with a delay between the nodes, or on a small machine.

@@ -75,7 +75,7 @@ fn so_does_one_whose_machines_are_silent() {
 #[test]
 fn the_first_request_after_a_long_outage_finds_the_new_leader() {
     prove(&["give-up-despite-a-hint"], |bug| {
-        (0..3).for_each(|further_failures| outlast_an_outage(further_failures, bug));
+        (0..6).for_each(|further_failures| outlast_an_outage(further_failures, bug));
     });
 }
 
@@ -106,7 +106,10 @@ fn outlast_an_outage(further_failures: usize, bug: Option<&'static str>) {
         }
         probe::plant(bug);
         cluster.heal();
-        sim.sleep(2 * SECOND).await;
+        // Any longer, and the coordinator's own chores would have found the leader.
+        let shard = cluster.shards[0].id.into();
+        sim.wait_until(|| cluster.leader(shard).is_some()).await;
+        sim.sleep(20 * MILLISECOND).await;
         client.execute("TABLE t").await.unwrap();
     });
 }

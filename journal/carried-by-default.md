@@ -41,6 +41,12 @@ I guessed wrongly twice. The oracle that wound down no longer had a damaged stor
 
 Reading found one real fault, which no seed could: [a debit without its credit](bugs/carried-debit-without-its-credit.md) after `recover --keep-later`. The simulator's disasters never use that option.
 
+### Afterwards
+
+4,892 fresh seeds, half of them carried, then ran on these changes over `edac5d10`, which has the one command for a carried commit and the gateway. One failed, and **is not mended**.
+In seed 1799575638077379 the map's group never elected a leader again, with all three oracles up. One had been demoted. Of the two voters, one was cut off and then restarted, and the other came back on an old disk.
+Both stayed below their floor for good. Nothing is carried in that group, so the restart rule is the first suspect.
+
 ## The budget
 
 | option | for | against |

@@ -19,7 +19,7 @@ use crate::Member;
 use crate::agenda::Mail;
 use crate::commons::{each_once, lock};
 use crate::context::{Context, TICK};
-use crate::group::{Group, Writes};
+use crate::group::{Group, MAX_INHERITED_BYTES, Writes};
 
 /// A node is quiet if in this many ticks it applies less than its [`Driver::trickle_bytes`].
 const QUIET_TICKS: u32 = 100;
@@ -232,12 +232,13 @@ impl Driver {
             (_, QUIET_TICKS..) => self.trickle_bytes(),
             _ => self.flush_at_bytes,
         };
-        let has_gathered = self.writes.unflushed_bytes >= enough;
+        let has_gathered = self.writes.unflushed_bytes >= enough
+            || self.writes.inherited_bytes >= MAX_INHERITED_BYTES;
         self.flush.is_none() && (has_gathered || self.writes.snapshot_awaits_flush)
     }
 
     fn begin_flush(&mut self, groups: &mut Groups) {
-        self.writes.unflushed_bytes = 0;
+        (self.writes.unflushed_bytes, self.writes.inherited_bytes) = (0, 0);
         // Otherwise a node whose lull has ended would flush each trickle before a tick could see it.
         self.lull = (0, 0);
         self.flush_at_bytes = draw_flush_bytes(&self.context);

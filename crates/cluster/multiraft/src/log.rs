@@ -153,6 +153,22 @@ impl GroupLog {
         self.totals.get(place).map_or(0, |before| total - before)
     }
 
+    /// The size of the entries through `index`, or `max_bytes` if that is less. It reads them from the
+    /// disk, since the sizes of those from before this boot are not known.
+    pub fn measure_through(&self, index: u64, max_bytes: usize) -> usize {
+        let indexes = self.base().index + 1..index + 1;
+        let on_disk = &self.context.disk.log;
+        // Damage halts the node only if the entry is needed.
+        let read = (!indexes.is_empty()).then(|| on_disk.read(self.group, indexes, max_bytes));
+        match read {
+            None => 0,
+            Some(Ok(entries)) if entries.last().is_some_and(|it| it.index == index) => {
+                entries.iter().map(size).sum::<usize>().min(max_bytes)
+            }
+            Some(_) => max_bytes,
+        }
+    }
+
     /// The first index after which there are no more than `bytes`.
     pub fn start_of_tail(&self, bytes: usize) -> u64 {
         let total = self.totals[self.totals.len() - 1];

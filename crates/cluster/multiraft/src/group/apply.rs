@@ -123,6 +123,7 @@ impl Group {
 
     /// Applies a turn's share of the committed entries.
     pub fn apply(&mut self, writes: &mut Writes) {
+        writes.inherited_bytes += std::mem::take(&mut self.retention.inherited_bytes);
         self.leap_if_due(writes);
         let Some(indexes) = self.appliable() else {
             return;

@@ -42,6 +42,7 @@ use self::reinstate::Reinstatement;
 use self::restart::Recovery;
 pub use self::suspicion::Stalls;
 use self::suspicion::Suspicion;
+pub use self::truncate::MAX_INHERITED_BYTES;
 use self::truncate::Retention;
 pub use self::witness::Witness;
 use crate::configuration::Configuration;
@@ -94,6 +95,9 @@ pub struct Writes {
     pub store: Batch,
     /// How much log has been applied since the last flush began.
     pub unflushed_bytes: usize,
+    /// How much log the groups that were opened since then had applied before their opening. The store
+    /// also flushes by itself, so this can be any amount. But only a flush that was asked for lets it be cut.
+    pub inherited_bytes: usize,
     pub snapshot_awaits_flush: bool,
 }
 
@@ -108,6 +112,7 @@ impl Group {
         let contents = Contents::recover(&*context.disk.store, spec.id, &mut log)?;
         let recovery = Recovery::new(spec, log.last());
         let shown_at_start = apply::shown(&*context.disk.store, spec.id, &log)?;
+        let retention = Retention::at_opening(&log, contents);
         let mut raft = new_raft(context, log);
         if let Some(applied) = contents.applied() {
             machine.load(&*context.disk.store)?;
@@ -132,7 +137,7 @@ impl Group {
             ambition: Ambition::default(),
             suspicion: Suspicion::default(),
             syncs: Syncs::default(),
-            retention: Retention::default(),
+            retention,
             forced_recovery: None,
             leader_state: None,
         };

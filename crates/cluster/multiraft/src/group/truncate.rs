@@ -3,16 +3,33 @@
 
 use super::Group;
 use super::apply::Contents;
+use crate::log::GroupLog;
 use crate::message::Position;
+
+/// This much log from earlier boots is worth a flush at once. A node that kept restarting before the
+/// next flush was due would otherwise never cut its log.
+pub const MAX_INHERITED_BYTES: usize = 4 << 20;
 
 #[derive(Default)]
 pub struct Retention {
+    /// See [`Writes::inherited_bytes`](super::Writes::inherited_bytes), to which this is yet to be added.
+    pub inherited_bytes: usize,
     /// What the store held when the flush under way began.
     flushing: Option<Position>,
     /// A crash cannot take the store back before this index.
     flushed: u64,
     /// The leader's last word on how much of the log every member has.
     pub held_by_all: u64,
+}
+
+impl Retention {
+    pub fn at_opening(log: &GroupLog, contents: Contents) -> Self {
+        let applied = contents.applied().unwrap_or(log.base());
+        Self {
+            inherited_bytes: log.measure_through(applied.index, MAX_INHERITED_BYTES),
+            ..Self::default()
+        }
+    }
 }
 
 impl Group {

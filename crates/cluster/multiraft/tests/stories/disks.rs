@@ -1,5 +1,7 @@
 //! Disks that are empty, torn, failing, or at odds with themselves.
 
+use std::time::Duration;
+
 use multiraft::{Deposed, Settings, VouchError, Wait};
 use simhost::DiskFault;
 
@@ -178,5 +180,33 @@ fn a_node_that_has_been_quiet_flushes_early_once_and_not_all_through_the_next_lo
         // These come to many times what a quiet node flushes, and to less than a busy one does.
         cluster.commit(500).await;
         assert_eq!(drive.flushes() - before, 1);
+    });
+}
+
+/// No boot applies enough to ask for a flush, or to replay: the store has flushed by itself, as it does
+/// when its memory is full.
+#[test]
+fn a_node_that_keeps_restarting_still_cuts_its_log() {
+    tell(&Settings::default(), async |cluster| {
+        for _ in 0..14 {
+            let leadership = cluster.leadership_of(A).await;
+            for _ in 0..3 {
+                let mut command = cluster.command();
+                command.resize(200 << 10, b'.');
+                leadership.propose(command).await.unwrap();
+            }
+            cluster.settle().await;
+            cluster.sim.sleep(Duration::from_millis(500)).await;
+            for node in NODES {
+                let disk = cluster.machines[node].disk();
+                disk.store.flush().await.unwrap();
+                let indexes = disk.log.recover(GROUP).unwrap().indexes;
+                let entries = disk.log.read(GROUP, indexes, usize::MAX).unwrap();
+                let bytes: usize = entries.iter().map(|it| it.data.len()).sum();
+                assert!(bytes < 6 << 20, "the log holds {bytes} bytes");
+            }
+            cluster.restart_all();
+            cluster.settle().await;
+        }
     });
 }

@@ -56,6 +56,9 @@ pub struct Cluster {
 pub struct Register {
     pub entries: BTreeMap<GroupId, Option<Candidacy>>,
     pub is_read_only: bool,
+    /// Writes never end, though readers see them.
+    pub lacks_a_keeper: bool,
+    pub is_silent: bool,
 }
 
 struct Boot {
@@ -96,10 +99,12 @@ async fn run_errands(host: base::Host, replicas: Replicas, register: Rc<RefCell<
     loop {
         for errand in replicas.commons().errands().unfinished().await {
             let register = &mut *register.borrow_mut();
-            if errand.candidacy.is_none() || !register.is_read_only {
+            if !register.is_silent && (errand.candidacy.is_none() || !register.is_read_only) {
                 let entry = register.entries.entry(errand.group).or_default();
                 *entry = errand.candidacy.max(*entry);
-                errand.finish(*entry);
+                if errand.candidacy.is_none() || !register.lacks_a_keeper {
+                    errand.finish(*entry);
+                }
             }
         }
         host.sleep(Duration::from_millis(20)).await;

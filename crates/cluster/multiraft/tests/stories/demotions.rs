@@ -230,6 +230,35 @@ pub fn one_that_is_ahead_of_the_last_voter_is_elected() {
     });
 }
 
+/// A candidacy has reached only some keepers, so it can be read and yet never be written. It makes the
+/// log of the demoted member the floor of both voters, and that member can win only by the register.
+#[test]
+fn a_word_ends_the_wait_of_voters_that_restart_behind_the_demoted() {
+    tell(&Settings::default(), async |cluster| {
+        cluster.register.borrow_mut().lacks_a_keeper = true;
+        lose_c(cluster).await;
+        let old = cluster.copy_disk(A);
+        let leadership = cluster.leadership_of(A).await;
+        cluster.isolate(B);
+        let _never_committed = cluster.propose(&leadership);
+        // C gets that entry, but is still asking when A gives up, and so is not promoted.
+        cluster.register.borrow_mut().is_silent = true;
+        cluster.restart(C);
+        cluster.sim.wait_until(|| !leadership.is_current()).await;
+        cluster.sim.sleep(Duration::from_secs(2)).await;
+        cluster.register.borrow_mut().is_silent = false;
+        cluster.sim.sleep(A_LONG_TIME).await;
+        cluster.restart_from(A, &old);
+        cluster.restart(B);
+        cluster.sim.network().heal();
+        cluster.assert_no_leader_among(&NODES).await;
+        let waits = [Wait::CatchingUp, Wait::CatchingUp, Wait::Voters(Vec::new())];
+        assert_eq!(NODES.map(|it| cluster.status(it).waiting), waits.map(Some));
+        cluster.replicas(C).vouch_for_the_doubted();
+        cluster.commit(5).await;
+    });
+}
+
 fn begin_to_replace_c(cluster: &Cluster) {
     cluster.plans[0].borrow_mut().aim(&[A, B, D]);
     cluster.restart(D);

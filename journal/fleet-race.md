@@ -74,3 +74,11 @@ Only a load balancer can move its clients, so [readiness](../docs/operating/moni
 | **The time to hear from each thread and fetch a timestamp**, judged by the data nodes' verdict | Chosen. It is the same work everywhere in a region. It runs only while somebody asks about readiness, so an idle cluster sends nothing more |
 
 It was not asked in these runs, since the load generator has no balancer. Its stories, and HAProxy's check with a coordinator that runs for a tenth of the time, are its only trials.
+
+## The questions for the finished changes
+
+6. **Where does the time go at full size**, now that commits are carried by default and each role spends less?
+7. **What does a failure cost at the full rate**, with a feed and a backup following: a coordinator, the primary, a data node and a whole zone? Does the backlog go in 5 s?
+8. **Do `ledger` and `ledger-cached` hold 150,000 a second**, with cached numbers and the larger reserve?
+
+[Where the time goes](where-the-time-goes.md) has the answers.

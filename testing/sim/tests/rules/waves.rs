@@ -10,8 +10,8 @@ use rpc::Method;
 use simhost::{Conditions, Fate};
 
 use crate::stage::{
-    Bank, Bob, MILLISECOND, Passage, SECOND, Teller, count_sent, divert, tell, tell_catching,
-    tell_with,
+    Bank, Bob, MILLISECOND, Passage, SECOND, Teller, count_sent, divert, tell, tell_after_each,
+    tell_catching, tell_with,
 };
 
 const CLIENTS: usize = 24;
@@ -158,7 +158,8 @@ fn a_crowd_that_has_all_failed_at_once_comes_back_to_waves() {
 
 #[test]
 fn the_last_of_a_crowd_goes_back_to_backdating_its_locks() {
-    tell_catching(&["stay-in-waves-alone"], async |bank| {
+    let delays = [0, 7, 19, 31, 53, 71].map(|it| it * MILLISECOND);
+    tell_after_each(&delays, &["stay-in-waves-alone"], async |bank| {
         let mut crowd = gather_a_crowd(bank).await;
         bank.slow_down_oracles(10 * HOP);
         post_in_order(&mut crowd).await;

@@ -32,9 +32,17 @@ fn needs_zone(template: &Record) -> bool {
 }
 
 pub(crate) fn record_in(a: &Arguments<'_>) -> Result<Value, SqlError> {
+    // A client can call it by name, with any operands.
+    let is_input = match &a[0] {
+        Value::Array(_) => a.returns.element().is_some(),
+        sent => matches!(sent, Value::Text(_) | Value::Bytes(_) | Value::Record(_)),
+    };
     match &a[1] {
-        Value::Record(template) => template.finish_input(a.returns, &a[0], &a.style()?),
-        _ => Err(SqlError::ill_typed()),
+        Value::Record(template) if is_input => template.finish_input(a.returns, &a[0], &a.style()?),
+        _ => Err(SqlError::new(
+            SqlState::DATATYPE_MISMATCH,
+            "cannot read a record from a value of this type",
+        )),
     }
 }
 

@@ -48,6 +48,16 @@ impl Import<'_> {
             );
         }
         let tables = tables::read(source).await?;
+        for table in &tables {
+            let is_an_id = |name: &str| name.trim_end_matches("[]") == "xid8";
+            if let Some(column) = table.columns.iter().find(|it| is_an_id(&it.type_name)) {
+                bail!(
+                    "{}.{} holds transaction ids, and the cluster's are far above the source's, so after going back a poller would pass over rows\nhint: cut over without --way-back",
+                    table.name,
+                    column.name
+                );
+            }
+        }
         let has_json = |table: &&tables::Table| {
             table
                 .columns

@@ -5,9 +5,9 @@ use std::rc::Rc;
 
 use futures_lite::future::zip;
 use sim::{Client, Cluster, Protocol, Request};
-use simhost::Fate;
+use simhost::{Conditions, Fate};
 
-use crate::stage::{Bank, Passage, SECOND, tap, tell, tell_catching};
+use crate::stage::{Bank, MILLISECOND, Passage, SECOND, tap, tell, tell_catching};
 
 const SCHEMA: &str = "
     CREATE TABLE parents (id bigint PRIMARY KEY, total bigint CHECK (total < 900));
@@ -60,6 +60,26 @@ fn a_drivers_batch_takes_a_few_round_trips() {
             assert!(frames < 40, "{sql} took {frames}");
             db.execute("COMMIT").await.unwrap();
         }
+    });
+}
+
+#[test]
+fn each_statement_of_a_drivers_batch_has_its_own_timeout() {
+    tell(async |bank| {
+        let mut db = client_of(bank).await;
+        let upsert =
+            "INSERT INTO items (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET amount = $1 + 20";
+        let requests = repeated(upsert, |run| vec![run]);
+        db.execute("BEGIN; SET statement_timeout = 50")
+            .await
+            .unwrap();
+        (bank.cluster.network).set_conditions(Conditions {
+            latency: 2 * MILLISECOND..=2 * MILLISECOND,
+            ..Conditions::default()
+        });
+        let began = bank.sim.now();
+        db.send(&requests, Protocol::Prepared).await.last().unwrap();
+        assert!(bank.sim.now() - began > 100 * MILLISECOND);
     });
 }
 

@@ -36,7 +36,9 @@ impl Session {
     pub fn fewest_for_a_batch(&self, prepared: &Prepared) -> Option<usize> {
         use Statement::{Delete, Insert, Update};
         let is_write = matches!(prepared.statement(), Insert(_) | Update(_) | Delete(_));
-        (is_write && self.batch.is_none()).then_some(())?;
+        // The first run's timeout would have to cover them all.
+        let is_timed = self.statement_timeout().is_some();
+        (is_write && !is_timed && self.batch.is_none()).then_some(())?;
         match self.transaction {
             Some(_) => Some(MIN_BATCH_RUNS),
             None => self

@@ -70,7 +70,9 @@ fn each_statement_of_a_drivers_batch_has_its_own_timeout() {
         let upsert =
             "INSERT INTO items (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET amount = $1 + 20";
         let requests = repeated(upsert, |run| vec![run]);
-        db.execute("BEGIN; SET statement_timeout = 50")
+        // The plan is made, and the catalog fetched, before any clock runs.
+        (db.send(&requests[..1], Protocol::Prepared).await.last()).unwrap();
+        db.execute("BEGIN; SET statement_timeout = 300")
             .await
             .unwrap();
         (bank.cluster.network).set_conditions(Conditions {
@@ -79,7 +81,7 @@ fn each_statement_of_a_drivers_batch_has_its_own_timeout() {
         });
         let began = bank.sim.now();
         db.send(&requests, Protocol::Prepared).await.last().unwrap();
-        assert!(bank.sim.now() - began > 100 * MILLISECOND);
+        assert!(bank.sim.now() - began > SECOND);
     });
 }
 

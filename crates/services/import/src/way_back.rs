@@ -23,6 +23,20 @@ const LOG_NOTHING: &str = "SET log_statement = none; SET log_min_error_statement
     SET log_min_duration_statement = -1; SET log_min_duration_sample = -1; SET log_transaction_sample_rate = 0;
     SET track_activities = off; SET pg_stat_statements.track_utility = off; SET pgaudit.log = 'none'";
 
+fn refuse_transaction_ids(tables: &[tables::Table]) -> Result<()> {
+    for table in tables {
+        let is_an_id = |name: &str| name.trim_end_matches("[]") == "xid8";
+        if let Some(column) = table.columns.iter().find(|it| is_an_id(&it.type_name)) {
+            bail!(
+                "{}.{} holds transaction ids, and the cluster's are far above the source's, so after going back a poller would pass over rows\nhint: cut over without --way-back",
+                table.name,
+                column.name
+            );
+        }
+    }
+    Ok(())
+}
+
 impl Import<'_> {
     /// Makes all but the slot, and so shows that the source can reach the cluster. `parameters` are
     /// added to the connection string, and override what it has.
@@ -48,16 +62,7 @@ impl Import<'_> {
             );
         }
         let tables = tables::read(source).await?;
-        for table in &tables {
-            let is_an_id = |name: &str| name.trim_end_matches("[]") == "xid8";
-            if let Some(column) = table.columns.iter().find(|it| is_an_id(&it.type_name)) {
-                bail!(
-                    "{}.{} holds transaction ids, and the cluster's are far above the source's, so after going back a poller would pass over rows\nhint: cut over without --way-back",
-                    table.name,
-                    column.name
-                );
-            }
-        }
+        refuse_transaction_ids(&tables)?;
         let has_json = |table: &&tables::Table| {
             table
                 .columns

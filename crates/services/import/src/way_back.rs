@@ -38,6 +38,25 @@ fn refuse_transaction_ids(tables: &[tables::Table]) -> Result<()> {
 }
 
 impl Import<'_> {
+    fn warn_of_keyless_json(&self, tables: &[tables::Table]) {
+        let has_json = |table: &&tables::Table| {
+            table
+                .columns
+                .iter()
+                .any(|it| it.type_name.trim_end_matches("[]") == "json")
+        };
+        for table in tables
+            .iter()
+            .filter(|it| it.key.is_empty())
+            .filter(has_json)
+        {
+            self.warn(format!(
+                "{} has no key and a json column, which PostgreSQL cannot compare: an update or a delete there will stop the way back",
+                table.name
+            ));
+        }
+    }
+
     /// Makes all but the slot, and so shows that the source can reach the cluster. `parameters` are
     /// added to the connection string, and override what it has.
     pub(crate) async fn prepare_way_back(&self, sides: &Sides, parameters: &str) -> Result<()> {
@@ -63,22 +82,7 @@ impl Import<'_> {
         }
         let tables = tables::read(source).await?;
         refuse_transaction_ids(&tables)?;
-        let has_json = |table: &&tables::Table| {
-            table
-                .columns
-                .iter()
-                .any(|it| it.type_name.trim_end_matches("[]") == "json")
-        };
-        for table in tables
-            .iter()
-            .filter(|it| it.key.is_empty())
-            .filter(has_json)
-        {
-            self.warn(format!(
-                "{} has no key and a json column, which PostgreSQL cannot compare: an update or a delete there will stop the way back",
-                table.name
-            ));
-        }
+        self.warn_of_keyless_json(&tables);
         let password = sql::random_hex(24)?;
         let verifier = postgres_protocol::password::scram_sha_256(password.as_bytes());
         let (database, publication) = (

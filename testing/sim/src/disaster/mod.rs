@@ -17,6 +17,9 @@ use crate::check::Violation;
 use crate::cluster::{Cluster, Layout, Member};
 use crate::run::Summary;
 
+/// How far before the parting of two logs a recovery may go back.
+const MAX_STEP_BACK: Duration = Duration::from_secs(4);
+
 /// How long the cluster has for each thing that is demanded of it after the disaster.
 const TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -114,7 +117,9 @@ impl Disaster<'_> {
             return Err(Violation(format!("a copy that had kept up cost {loss:?}")));
         }
         // Diverged logs go back to some seconds before they parted, and the cluster may be younger than that.
-        if matches!(loss, Some(Loss::After(cut)) if cut < before_the_books) {
+        let may_go_back_to =
+            |cut: Timestamp| loses_oracle && cut + MAX_STEP_BACK >= before_the_books;
+        if matches!(loss, Some(Loss::After(cut)) if cut < before_the_books && may_go_back_to(cut)) {
             self.demand("serve again", books.check_gone()).await??;
             return Ok(self.summary(0));
         }

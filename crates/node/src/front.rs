@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use base::{Host, LocalFuture};
 use coordinator::{CommitQueue, Coordinator, FirstCommitQueue};
+use futures_util::future::join_all;
 use oracle::LatestTerm;
 use pgwire::{HangUp, Seats, Service};
 use placement::Feed;
@@ -16,6 +17,7 @@ use rpc::{LatestGeneration, Links, Outages, Server};
 use crate::Settings;
 use crate::mailbox::{Jobs, Mailbox, mailbox};
 use crate::oracle_membership::oracle_client;
+use crate::slowness::Slowness;
 
 /// How many client threads share a thread that commits their blind transactions. More would saturate
 /// it, and fewer would thin its batches.
@@ -45,6 +47,7 @@ struct State {
     placement: placement::Client,
     shared: Shared,
     service: Service,
+    slowness: Rc<Slowness>,
     threads: RefCell<Vec<(Mailbox<Service>, Headcount)>>,
     feed_threads: RefCell<Vec<(Mailbox<Service>, Headcount)>>,
     queues: RefCell<Vec<Mailbox<(Host, CommitQueue)>>>,
@@ -97,8 +100,10 @@ impl Front {
         };
         shared.statistics.serve(server);
         let coordinator = shared.coordinator(host, links, &placement);
-        Self(Rc::new(State {
-            service: shared.service(host, links, coordinator, placement.clone()),
+        let slowness = Slowness::serve(host, links, server, placement.clone());
+        let front = Self(Rc::new(State {
+            service: shared.service(host, links, coordinator.clone(), placement.clone()),
+            slowness: slowness.clone(),
             host: host.clone(),
             links: links.clone(),
             placement,
@@ -106,7 +111,27 @@ impl Front {
             threads: RefCell::default(),
             feed_threads: RefCell::default(),
             queues: RefCell::default(),
-        }))
+        }));
+        let probed = front.clone();
+        host.spawn(slowness.watch(async move || {
+            probed.hear_from_threads().await;
+            coordinator.now().await.is_ok() && !probed.service().is_draining()
+        }));
+        front
+    }
+
+    /// Why a client would be better off at another coordinator, if it would.
+    pub async fn readiness(&self) -> Result<(), &'static str> {
+        self.0.service.readiness().await?;
+        match self.0.slowness.should_be_left_out() {
+            true => Err("it is much slower than the other coordinators, or lately was"),
+            false => Ok(()),
+        }
+    }
+
+    fn hear_from_threads(&self) -> impl Future + use<> {
+        let threads = self.0.threads.borrow();
+        join_all(threads.iter().map(|(thread, _)| thread.ask(|_| ())))
     }
 
     /// The first thread's.

@@ -36,6 +36,7 @@ mod quarantine;
 mod register;
 mod repair;
 mod saved_map;
+mod slowness;
 mod statistics_peers;
 mod stop;
 

@@ -1,4 +1,5 @@
 # HAProxy, with the example's configuration, spreads clients and leaves out a frozen coordinator, which a TCP check would keep.
+# It also leaves out one that answers, but runs for only a tenth of the time.
 balance() {
   local port frozen first second
   port=$(spare_port) first=$(http_address coordinator-1) second=$(http_address coordinator-2)
@@ -13,6 +14,25 @@ balance() {
   eventually reaches coordinator-1 || { kill -CONT "$frozen" && false; }
   kill -CONT "$frozen"
   eventually reaches 'coordinator-1 coordinator-2'
+
+  starve "$frozen" &
+  local starver=$! status=0
+  eventually is_slow "$second" && eventually reaches coordinator-1 || status=1
+  kill "$starver"
+  wait "$starver" || true
+  kill -CONT "$frozen"
+  return "$status"
+}
+
+starve() {
+  for _ in $(seq 120); do
+    kill -STOP "$1" && sleep 0.45
+    kill -CONT "$1" && sleep 0.05
+  done
+}
+
+is_slow() {
+  [[ $(curl --silent --max-time 5 "http://$1/readyz") == *"much slower"* ]]
 }
 
 # Whether the next few clients are all served, and by just these.

@@ -56,6 +56,7 @@ pub use group::{
     ForcedRecovery, LeadershipClaim, LeadershipConfirmation, Remnant, TERMS_LEAPT, Witness,
     clear_contents,
 };
+pub use health::{Neighbours, Pulse, Verdict, Vitals};
 pub use leadership::{Appended, Deposed, Leadership};
 pub use message::Position;
 pub use register::{Candidacy, Errand, Errands};

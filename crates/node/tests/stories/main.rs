@@ -32,6 +32,7 @@ mod reinstatements;
 mod rot;
 mod scale;
 mod serving;
+mod slow_coordinators;
 mod status;
 mod two_maps;
 mod versions;

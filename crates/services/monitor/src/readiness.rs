@@ -20,8 +20,8 @@ impl Monitor {
     }
 
     pub(crate) async fn readiness(&self) -> Result<(), String> {
-        let question = async |node: Node| match node.sql() {
-            Some(service) => service.readiness().await.map_err(String::from),
+        let question = async |node: Node| match node.front() {
+            Some(front) => front.readiness().await.map_err(String::from),
             None => of_replicas(&node.reporter().report().await),
         };
         let verdict = async { self.node.ask(question).await.map_err(|it| it.to_string())? };

@@ -119,9 +119,13 @@ impl Service {
         self.engine.recorder()
     }
 
-    /// Why a client would be better off at another coordinator, if it would.
+    pub fn is_draining(&self) -> bool {
+        self.seats.is_draining.load(Ordering::SeqCst)
+    }
+
+    /// Why this coordinator cannot serve a new client, if it cannot.
     pub async fn readiness(&self) -> Result<(), &'static str> {
-        match self.seats.is_draining.load(Ordering::SeqCst) {
+        match self.is_draining() {
             true => Err("it is shutting down"),
             false => self.engine.readiness().await,
         }

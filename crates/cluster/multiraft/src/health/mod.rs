@@ -11,10 +11,10 @@
 //! if no other can. A wrong verdict therefore costs a handover, and never a promise.
 
 mod lag;
+mod neighbours;
 mod verdict;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +25,9 @@ use rpc::{Links, Method, Server};
 use serde::{Deserialize, Serialize};
 use storage::{Durability, Log};
 
-use self::verdict::{MARGIN, Verdict, Vitals};
+pub use self::neighbours::Neighbours;
+use self::verdict::MARGIN;
+pub use self::verdict::{Verdict, Vitals};
 use crate::{Commons, Delays, Member};
 
 /// The pause between samples at a node that logs nothing, and is not the oracle's primary.
@@ -39,8 +41,6 @@ const QUICK: Duration = MARGIN.checked_div(4).unwrap();
 const MAX_ASKED: usize = 5;
 /// The longest that a round trip or a sync is waited for.
 const TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a neighbour's word on itself stands.
-const VITALS_LIFE: Duration = Duration::from_secs(2);
 
 /// Asks a neighbour how it is.
 #[derive(Serialize, Deserialize)]
@@ -59,8 +59,7 @@ pub struct Health {
     links: Links,
     log: Rc<dyn Log>,
     verdict: RefCell<Verdict>,
-    /// What each neighbour last said, and when.
-    heard: RefCell<BTreeMap<NodeId, (Instant, Vitals)>>,
+    heard: Neighbours,
     /// The first neighbour to answer for the sample that is being taken, or else for the last.
     nearest: Cell<Option<NodeId>>,
     answered: Signal,
@@ -82,7 +81,7 @@ impl Health {
             links: links.clone(),
             log,
             verdict: RefCell::default(),
-            heard: RefCell::default(),
+            heard: Neighbours::default(),
             nearest: Cell::default(),
             answered: Signal::default(),
             due: host.now().into(),
@@ -169,7 +168,7 @@ impl Health {
             let (this, sample) = (self.clone(), Rc::downgrade(&is_wanted));
             self.host.spawn(async move {
                 let Ok(vitals) = answer.await else { return };
-                (this.heard.borrow_mut()).insert(node, (this.host.now(), vitals));
+                this.heard.note(node, this.host.now(), vitals);
                 if sample.upgrade().is_some() {
                     this.nearest.update(|first| first.or(Some(node)));
                     this.answered.notify();
@@ -195,9 +194,7 @@ impl Health {
     }
 
     fn judge(&self, sample: Delays, step: Duration) {
-        let (mut heard, now) = (self.heard.borrow_mut(), self.host.now());
-        heard.retain(|_, (at, _)| now - *at < VITALS_LIFE);
-        let neighbours: Vec<_> = heard.values().map(|(_, vitals)| *vitals).collect();
+        let neighbours = self.heard.recent(self.host.now());
         let mut verdict = self.verdict.borrow_mut();
         let was_slow = verdict.sickness().is_some();
         verdict.set_wide(self.links.round().is_some());

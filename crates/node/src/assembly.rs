@@ -392,6 +392,34 @@ impl Assembly {
         let on_disk = Vec::from_iter(on_disk.filter_map(GroupId::shard));
         let cores = self.cores(disk, placement.clone());
         host.spawn(register.run(cores.commons().clone(), Keepers::Oracles(placement.clone())));
+        let (voter, primary) = (host.clone(), oracle.clone());
+        host.spawn(async move {
+            loop {
+                let pause = base::knobs::time(base::knobs::VOTE_US);
+                voter
+                    .sleep(pause.unwrap_or(std::time::Duration::from_millis(500)))
+                    .await;
+                if pause.is_some() {
+                    let (began, own) = (voter.now(), voter.clone());
+                    if voter.random() % 64 == 0 {
+                        let _ = primary.now().await;
+                        continue;
+                    }
+                    let vote = primary
+                        .primary()
+                        .direct()
+                        .call(&multiraft::Pulse, std::time::Duration::from_secs(1));
+                    voter.spawn(async move {
+                        if vote.await.is_ok() && own.random() % 16 == 0 {
+                            tracing::info!(
+                                us = (own.now() - began).as_micros() as u64,
+                                "a dummy vote"
+                            );
+                        }
+                    });
+                }
+            }
+        });
         host.spawn(cutoff::watch(host.clone(), oracle, cores.clone()));
         let old_copies = OldCopies::find(&on_disk, &saved.get(), id);
         Follower::start(

@@ -193,7 +193,12 @@ impl Leadership {
 
     fn set_timer(&self) {
         if !self.0.is_timer_set.replace(true) {
-            let (leadership, expiry) = (self.clone(), self.0.host.sleep(self.0.lazy_delay));
+            let (leadership, expiry) = (
+                self.clone(),
+                self.0
+                    .host
+                    .sleep(base::knobs::time(base::knobs::LAZY_US).unwrap_or(self.0.lazy_delay)),
+            );
             self.0.host.spawn(async move {
                 expiry.await;
                 leadership.0.is_timer_set.set(false);

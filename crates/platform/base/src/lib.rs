@@ -8,6 +8,7 @@ pub mod effort;
 pub mod host;
 mod ids;
 mod key;
+pub mod knobs;
 mod limits;
 pub mod network;
 pub mod prefetch;

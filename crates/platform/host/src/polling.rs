@@ -68,8 +68,28 @@ impl Poller {
     /// Pauses until there is work. `sleep` must resolve once `has_work` is true.
     pub async fn pause(&mut self, has_work: impl Fn() -> bool, sleep: impl Future<Output = ()>) {
         let began = Instant::now();
-        if self.pace.is_busy(began) && !has_work() && self.may_poll(began) {
-            while !has_work() && began.elapsed() < MAX_POLL {
+        let knob = base::knobs::get(base::knobs::POLL);
+        let is_sql = knob.is_some()
+            && thread::current()
+                .name()
+                .is_some_and(|it| it.starts_with("clients") || it.starts_with("commits"));
+        let (polls, most) = match knob {
+            Some(1) => (false, MAX_POLL),
+            Some(2)
+                if thread::current()
+                    .name()
+                    .is_some_and(|it| it.starts_with("commits")) =>
+            {
+                (true, MAX_POLL * 20)
+            }
+            Some(us @ 3..) if is_sql => (true, Duration::from_micros(us)),
+            _ => (
+                self.pace.is_busy(began) && !has_work() && self.may_poll(began),
+                MAX_POLL,
+            ),
+        };
+        if polls {
+            while !has_work() && began.elapsed() < most {
                 // The kernel often queues a thread that this one has woken behind it, on the same core.
                 thread::yield_now();
                 // The runtime looks at the sockets, and runs whatever they wake.

@@ -56,6 +56,9 @@ impl Rounds {
     }
 
     pub fn length(self, peers: usize) -> Duration {
+        if let Some(it) = base::knobs::time(base::knobs::ROUND_US) {
+            return it;
+        }
         let ms = Duration::from_millis;
         let least = TIME_FOR_A_PEER * peers.min(MOST_PEERS) as u32;
         let serves = |&(length, below): &_| ms(length) >= least && self.reply_time < ms(below);

@@ -73,6 +73,9 @@ impl LeaderState {
         let most_in_flight = match unapplied_bytes {
             _ if self.pace.as_ref().is_some_and(is_due) => crossing::MAX_IN_FLIGHT,
             _ if are_packets_dear => 1,
+            _ if base::knobs::get(base::knobs::ORACLE_ENTRIES).is_some() => {
+                base::knobs::get(base::knobs::ORACLE_ENTRIES).unwrap_or(1) as usize
+            }
             ..BUSY_BYTES => MAX_ENTRIES_IN_FLIGHT,
             _ if self.leadership.next_draft_bytes() >= BUSY_BYTES => MAX_ENTRIES_IN_FLIGHT,
             _ => 1,

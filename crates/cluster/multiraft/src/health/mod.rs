@@ -197,7 +197,12 @@ impl Health {
         let neighbours = self.heard.recent(self.host.now());
         let mut verdict = self.verdict.borrow_mut();
         let was_slow = verdict.sickness().is_some();
-        verdict.set_wide(self.links.round().is_some());
+        verdict.set_wide(
+            self.links.round().is_some() || base::knobs::get(base::knobs::ORACLE_LAG).is_some(),
+        );
+        if self.links.round().is_none() {
+            tracing::info!(us = sample.total().as_micros() as u64, "a sample of health");
+        }
         verdict.observe(sample, step, &neighbours);
         self.commons.set_slowness(verdict.sickness());
         match (was_slow, verdict.sickness()) {

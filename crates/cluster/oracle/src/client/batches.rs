@@ -77,12 +77,17 @@ impl<G: Gathered> Batches<G> {
         send: impl AsyncFnOnce(G) -> Result<G::Reply, Unavailable>,
     ) {
         let spacing = self.links.round().unwrap_or_default() / BATCHES_IN_A_ROUND;
+        let spacing = base::knobs::time(base::knobs::SPACING_US).unwrap_or(spacing);
         let (least_spacing, max_in_flight) = match self.links.is_stretched() {
             true => (
                 crossing::spacing(self.in_flight.get()),
                 crossing::MAX_IN_FLIGHT,
             ),
-            false => (MIN_SPACING, G::MAX_IN_FLIGHT),
+            false => (
+                MIN_SPACING,
+                base::knobs::get(base::knobs::BATCHES_IN_FLIGHT)
+                    .map_or(G::MAX_IN_FLIGHT, |it| it as usize),
+            ),
         };
         let due = self.last_sent.get() + spacing.max(least_spacing);
         if self.in_flight.get() > 0 && host.now() < due {

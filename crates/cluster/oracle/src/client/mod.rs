@@ -194,6 +194,10 @@ impl Client {
         self.0.links.generation().get()
     }
 
+    pub fn primary(&self) -> Link {
+        self.0.primary.borrow().clone()
+    }
+
     /// The way to each oracle node.
     pub fn links(&self) -> Vec<Link> {
         self.0.oracles.borrow().clone()

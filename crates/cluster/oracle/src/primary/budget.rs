@@ -70,6 +70,8 @@ impl Budget {
     ) {
         let elapsed = now - self.period.start;
         if elapsed >= PERIOD {
+            self.bytes_per_second =
+                base::knobs::get(base::knobs::CARRY_BYTES).unwrap_or(self.bytes_per_second);
             let ended = std::mem::replace(&mut self.period, Period::starting(now));
             let sample = match ended.offered_commits {
                 0 => TYPICAL_COMMIT_BYTES,

@@ -1,5 +1,7 @@
 # Where the time goes, at full size
 
+There are two sets of runs: one before the speed work of 0.5.0, and [one with commits carried by default](#again-with-commits-carried-by-default).
+
 ## The questions that needed many machines
 
 1. **At 150,000 transfers a second on 64 data machines and 8 coordinators, which step and which machines make the p99, and what are the machines doing meanwhile?**
@@ -90,3 +92,77 @@ Two more runs never began, and a third lacked one load machine, because the star
 It has done so on every such cluster, 3 s after the load. The guess was [reports of different ages](sizes-of-different-ages.md), and that was not the whole cause. The zones have 22, 21 and 21 data nodes, and each holds one replica of all 64 shards.
 So `init` gives some nodes four replicas and some two, as its own table shows, and a third above the mean is past the balancer's tolerance. The shards are even, but the nodes are not, and only splitting can level them.
 This follows from the layout and the log. It was not tried with 63 or 66 nodes.
+
+## Again, with commits carried by default
+
+The same shape, but for oracles of 4 cores, on `24dcad61` without LTO. [The questions](fleet-race.md#the-questions-for-the-finished-changes) were written first. Each row is one run, and every run is here.
+
+**This was the worst set of machines yet.** The median coordinator lost 42% of its time to its host, and a bare round trip from one took 35 ms, and 131 at p99. So these runs show that the books survive, and little about speed.
+They cannot show whether the new code is faster or slower on a fleet than the old.
+
+### The table: `idempotent`, with 150,000 a second offered
+
+100 s, with 12,288 connections taken in turn. It carried **117,319 a second**.
+
+| | limit | measured: typical, and slowest 1% | the slowest 1% at the median machine; at nine tenths; at the last |
+|---|---|---|---|
+| **a whole transfer** | **7 ms** on an idle network; 124 ms on this one under load | **6,455 ms; 62,915**, nearly all of it backlog | by load machine: 20,000; 67,109; 67,109. The three that kept up had 187, 200 and 537 |
+| one shard's promise, with the wait for a round | 2 ms | 27; 122 | by leader: 110; 153; 423 |
+| all of a transfer's promises | 2 ms | 36; 152 | by coordinator: 150; 182; 182 |
+| the decision | 3 ms | 15; 104 | 83; 138; 138 |
+| both together | 5 ms | 54; 225 | 202; 280; 280 |
+| a bare round trip beside the load, from the coordinator that lost the most | 2 ms | 35; 131 | |
+
+The limit is three and a half round trips, since a carried transfer has seven hops.
+
+| | limit | half of the shards had finished | nine tenths | the last | the long tail |
+|---|---|---|---|---|---|
+| **the first audit**, ms | about 70 | 933 | 941 | 1,090 | 149 |
+| **the second** | | 889 | 900 | 941 | 41 |
+
+| share of a machine's cores, at the median machine | coordinator | data node | oracle |
+|---|---|---|---|
+| computing: the node in user mode | 20% | 24% | 10% |
+| the node in the kernel | 7% | 10% | 12% |
+| sending: the tunnel and interrupts | 12% | 22% | 16% |
+| idle, waiting for the disk | 0 | 5% | 5% |
+| idle, waiting for packets or for the next round | 31% | 28% | 44% |
+| taken by the host | **42%** (51% at the worst) | 10% (33% at nine tenths, and 54% at the worst) | 10% |
+| packets a second: sent, received | 36,100; 21,000 | 1,900; 1,800 | 5,900; 5,400 at the busiest |
+
+The kernel's counts add up to more than the whole for a coordinator, and each is the median by itself.
+
+**The last were last because their coordinator's host was starving it.** Five load machines fell behind, each with its own coordinator, and never caught up. With 1,536 connections each, a mean of 82 ms is all that they can bear.
+
+| in a closed loop of 12,288 clients, for 20 s | commits/s | p50, p99 ms | all promises | the decision | a bare round trip |
+|---|---|---|---|---|---|
+| `idempotent` | 123,393 | 88, 260 | 40, 142 | 24, 89 | 30, 94 |
+| `ledger-cached` | 107,422 | 91, 414 | 50, 344 | 19, 92 | 29, 75 |
+| `ledger` | 100,751 | 98, 426 | 40, 272 | 15, 74 | 24, 59 |
+
+These three were too short to hold an audit. `ledger` now makes 0.82 of `idempotent`, where it made 0.45 on the first set, with other counts of clients.
+
+### Faults at the full rate
+
+150,000 a second were offered for 150 s, with every load machine using every coordinator, and with a feed and a backup following. The cluster carried 122,239, so there was a backlog before the first fault, and **the time to clear one could not be measured**.
+
+| from second | fault | longest gap in commits, ms | longest read, ms |
+|---|---|---|---|
+| 0 | none | 89 | 559 |
+| 20 | a coordinator loses power, for 12 s | 1 | 474 |
+| 45 | the primary loses power, for 8 s | **416** | 671 |
+| 70 | a data node loses power, for 8 s | 1 | 588 |
+| 100 | every process of one zone is killed, for good: an oracle, 21 data nodes and 2 coordinators | 87 | 712 |
+
+The primary's gap is over the 300 ms that is promised after a crash, on a network whose bare round trip had a p99 of 153 ms.
+
+The backup was sound, with 64,902,947 changes. **The feed did not keep up.** After six minutes its slot had confirmed roughly the first 76 s, and did not move between two looks 4 s apart. Its thread used 0.64 of a core during the run.
+It was stopped there, so its copy was never compared, though every transaction that it did deliver was a whole posting. Whether it was only slow, or had stalled, is not traced.
+
+Every audit was exact. At the end all 40 million accounts agreed with the ledger, which held exactly the 41,915,896 postings that had been acknowledged.
+
+### What stands in the way
+
+1. **Coordinators of 8 cores have lost a quarter to a half of their time on three sets of machines running.** A transfer crosses one six times. More and smaller coordinators might be placed better, and were not tried.
+2. **A coordinator's client threads take about 100 µs for a transfer there**, against 43 on one machine, since each wake-up serves one client.
+3. **One feed is one thread**, and was far short of the fleet's rate.

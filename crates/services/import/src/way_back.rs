@@ -269,3 +269,36 @@ pub async fn remove(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn table_with(type_name: &str) -> tables::Table {
+        let column = tables::Column {
+            name: "writer".into(),
+            type_oid: 0,
+            modifier: -1,
+            type_name: type_name.into(),
+            equals: "=".into(),
+            is_simple: true,
+        };
+        tables::Table {
+            oid: 1,
+            name: "outbox".into(),
+            columns: vec![column],
+            generated: Vec::new(),
+            key: Vec::new(),
+            is_referenced: false,
+        }
+    }
+
+    #[test]
+    fn a_column_of_transaction_ids_is_refused_by_name() {
+        assert!(refuse_transaction_ids(&[table_with("bigint")]).is_ok());
+        for type_name in ["xid8", "xid8[]"] {
+            let refusal = refuse_transaction_ids(&[table_with(type_name)]).unwrap_err();
+            assert!(refusal.to_string().starts_with("outbox.writer holds"));
+        }
+    }
+}

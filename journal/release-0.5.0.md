@@ -38,7 +38,10 @@ An `idempotent` transfer costs the servers 8% more CPU than in 0.4.1, 183 µs ag
 
 ### Wrong answers and faults in the latest work
 
-No loss or torn read was seen. These were found and fixed:
+**One simulated recovery left an index torn, and that is not traced.** Of 35,399 fresh seeds on `f7213798`, of both forms of commit, seed 1799579000007894 failed with `XX002`.
+A shard had lost two replicas while its third was cut off, and `recover` had run. Commits were logged, and not carried. Whether the fault is new is not known; bulk index builds and the lists of finishes are new there.
+
+No loss, and no torn audit, was seen. These were found and fixed:
 
 - `recover --keep-later` could replay a carried debit without its credit, and so break a `CHECK`. Carrying was still off by default.
 - After an import was undone, an outbox on PostgreSQL held transaction ids that its poller would never reach. The way back now refuses an `xid8` column. That refusal has only a unit test.

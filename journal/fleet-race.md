@@ -82,3 +82,11 @@ It was not asked in these runs, since the load generator has no balancer. Its st
 8. **Do `ledger` and `ledger-cached` hold 150,000 a second**, with cached numbers and the larger reserve?
 
 [Where the time goes](where-the-time-goes.md) has the answers.
+
+## The question of smaller coordinators
+
+Written before any machine was borrowed. On three sets of machines, coordinators of 8 cores lost a quarter to a half of their time to their hosts, and data nodes of 2 cores about a tenth. One machine cannot show that.
+
+1. Do the same 64 cores, as 16 coordinators of 4, lose less, and carry 150,000 a second at a lower p99? One cluster has both kinds, and they take turns over the same data nodes. Eight coordinators stay the plain row.
+2. Does either hold that rate for five minutes?
+3. If so, how long does the backlog last after a zone is lost?

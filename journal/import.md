@@ -51,6 +51,21 @@ At 5,000 transfers a second the cluster stayed 0.2 to 0.3 s behind. `verify` com
 - **Dropping a tokio-postgres client does not close its socket** while a query is outstanding. A cutover that had timed out would have kept its locks on the source, and so blocked its own undo. `Session` closes it.
 - `CONNECTION LIMIT 0` was to keep applications out of a half-copied database, but the cluster has no such limit on a database. `CONNECT` is revoked instead.
 
+## Equal rows on the way back
+
+In a table with no key, the old PostgreSQL changed `1.0` where the cluster had changed `1.000`. Its subscriber scans for the first row whose columns are all `=` to the old row's, and a feed cannot tell it more than that row.
+The importer's own apply compares rows as text, so the way in never had the fault. `tests/import/equal-rows.sql` now shows that for nine kinds of column.
+
+| option | verdict |
+|---|---|
+| warn, as was done for `json` | The result is wrong in silence, and is found only after going back. |
+| add a hidden key to such tables on both sides | It rewrites the source's tables under a lock, and changes `SELECT *`. |
+| apply the way back with the importer's own code | It would be exact, but a process of the operator's would have to run for as long as the way back is wanted. |
+| refuse a list of types | Any type that was forgotten, or is added later, would be wrong in silence. |
+| **refuse all but a list of types** | Chosen. It looks inside domains, arrays and composite types. `numeric(12, 2)` and `char(4)` pass, since the modifier gives equal values one form. |
+
+The cost is that an append-only log with a `jsonb` column and no key now rules out the way back, though nothing would ever look a row up there. So `import check` names every obstacle before the copy, by the same queries as the cutover.
+
 ## What is still in the way
 
 - The schema is made twice, once to check it, at about 17 ms a statement on a busy machine: 50 s and then 43 s for 400 tables.

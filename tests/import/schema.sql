@@ -35,7 +35,8 @@ ALTER TABLE entries_late DROP gone;
 ALTER TABLE entries ATTACH PARTITION entries_late DEFAULT;
 INSERT INTO entries SELECT n, n % 12, n FROM generate_series(1, 50) n;
 
-CREATE TABLE keyless (n numeric, doc json, flag boolean, big text);
+-- With these types a table needs no key for the way back. equal-rows.sql has those that do.
+CREATE TABLE keyless (n numeric(6, 2), doc text, flag boolean, big text, code char(4) DEFAULT 'x', moods mood[] DEFAULT '{sad}');
 ALTER TABLE keyless REPLICA IDENTITY FULL, ALTER big SET STORAGE EXTERNAL;
 CREATE TABLE by_index (code text NOT NULL UNIQUE, count int);
 ALTER TABLE by_index REPLICA IDENTITY USING INDEX by_index_code_key;
@@ -70,7 +71,7 @@ BEGIN
     WHEN 5 THEN UPDATE odd SET "Key 1" = upper("Key 1"), "select" = "select" * 1.0 WHERE "Key 1" = ('ab' || k)::citext;
     WHEN 6 THEN DELETE FROM odd WHERE length("select"::text) > 5;
     WHEN 7 THEN UPDATE entries SET month = (month + 5) % 12 WHERE id % 20 = k - 1;
-    WHEN 8 THEN INSERT INTO keyless VALUES (1.0, '{ }', NULL, NULL), (1.00, '{ }', NULL, NULL), (1.0, '{ }', NULL, NULL), (k, NULL, true, repeat('x', 9000));
+    WHEN 8 THEN INSERT INTO keyless VALUES (1.0, '{ }', NULL, NULL), (1.00, '{}', NULL, NULL), (1.0, '{ }', NULL, NULL), (k, NULL, true, repeat('x', 9000));
     WHEN 9 THEN DELETE FROM keyless WHERE ctid IN (SELECT ctid FROM keyless WHERE doc IS NOT NULL LIMIT 2);
     WHEN 10 THEN UPDATE keyless SET flag = NOT flag WHERE keyless.n = k;
     WHEN 11 THEN UPDATE by_index SET code = 'b' || n, count = count + 1 WHERE count >= 0;

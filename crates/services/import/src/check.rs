@@ -11,7 +11,7 @@ use tokio_postgres::error::DbError;
 
 use crate::dump::{self, Statement};
 use crate::state::State;
-use crate::{Import, database, routines, sql, tables};
+use crate::{Import, database, obstacles, routines, sql, tables};
 
 const OLDEST_SOURCE: u32 = 140_000;
 const MOST_NAMED: usize = 20;
@@ -74,9 +74,23 @@ impl fmt::Display for Finding {
 }
 
 /// A query for what is amiss on the source, what that means, and what to do.
-type Question = (String, &'static str, &'static str);
+pub type Question = (String, &'static str, &'static str);
 
-fn setting(name: &str, is_amiss: &str) -> String {
+/// A finding for each of the `questions` that has an answer.
+pub async fn ask(
+    source: &Client,
+    severity: Severity,
+    questions: Vec<Question>,
+) -> Result<Vec<Finding>> {
+    let mut findings = Vec::new();
+    for (query, what, remedy) in questions {
+        let names = sql::texts(source, &query).await?;
+        findings.extend(Finding::of(severity, &names, what, remedy));
+    }
+    Ok(findings)
+}
+
+pub fn setting(name: &str, is_amiss: &str) -> String {
     format!("SELECT name || ' = ' || setting FROM pg_settings WHERE name = '{name}' AND {is_amiss}")
 }
 
@@ -163,7 +177,7 @@ fn warnings() -> Vec<Question> {
         (
             setting("server_encoding", "setting <> 'UTF8'"),
             "text is converted to UTF-8, and the import stops at any that cannot be",
-            "Have clients set client_encoding, which is UTF8 by default on the cluster. There can be no way back.",
+            "Have clients set client_encoding, which is UTF8 by default on the cluster.",
         ),
         (
             format!(
@@ -230,15 +244,9 @@ impl Import<'_> {
             (Severity::Problem, problems_of_tables()),
             (Severity::Warning, warnings()),
         ] {
-            for (query, what, remedy) in questions {
-                findings.extend(Finding::of(
-                    severity,
-                    &sql::texts(source, &query).await?,
-                    what,
-                    remedy,
-                ));
-            }
+            findings.extend(ask(source, severity, questions).await?);
         }
+        findings.extend(obstacles::find(source).await?);
         let schema = match dump::schema_of(&self.source) {
             Ok(schema) => schema,
             Err(error) => {

@@ -14,7 +14,7 @@ use crate::definitions::Definitions;
 use crate::dump::{self, Stage};
 use crate::sequences::SequenceCopier;
 use crate::state::{self, Lock, Phase, Sides, State};
-use crate::{Import, database, guard, removal, sql, way_back};
+use crate::{Import, database, guard, obstacles, removal, sql, way_back};
 
 /// Writes are stopped only once the rows and the sequences have caught up within this, or have often failed to.
 const SHORT_LAG: Duration = Duration::from_secs(1);
@@ -143,6 +143,9 @@ impl Import<'_> {
             state,
         } = sides;
         definitions.check(state, source).await?;
+        if options.way_back.is_some() {
+            obstacles::ensure_none(source).await?;
+        }
         self.tell("waiting for `import run` to catch up");
         State::update(cluster, "stop_at = NULL").await?;
         sides.catch_up().await?;

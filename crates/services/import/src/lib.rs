@@ -28,6 +28,7 @@ mod endpoint;
 mod feed;
 mod follow;
 mod guard;
+mod obstacles;
 mod pgoutput;
 mod removal;
 mod retry;

@@ -41,7 +41,7 @@ impl Column {
 }
 
 /// The numbers of the columns of table `c` that identify a row in the feed, or NULL.
-const KEY: &str = "(SELECT (i.indkey::int2[])[0:i.indnkeyatts - 1] FROM pg_index i
+pub const KEY: &str = "(SELECT (i.indkey::int2[])[0:i.indnkeyatts - 1] FROM pg_index i
     WHERE i.indrelid = c.oid AND i.indisvalid AND i.indimmediate
       AND CASE c.relreplident WHEN 'i' THEN i.indisreplident WHEN 'n' THEN false ELSE i.indisprimary END
       AND NOT EXISTS (SELECT FROM pg_attribute g

@@ -23,40 +23,7 @@ const LOG_NOTHING: &str = "SET log_statement = none; SET log_min_error_statement
     SET log_min_duration_statement = -1; SET log_min_duration_sample = -1; SET log_transaction_sample_rate = 0;
     SET track_activities = off; SET pg_stat_statements.track_utility = off; SET pgaudit.log = 'none'";
 
-fn refuse_transaction_ids(tables: &[tables::Table]) -> Result<()> {
-    for table in tables {
-        let is_an_id = |name: &str| name.trim_end_matches("[]") == "xid8";
-        if let Some(column) = table.columns.iter().find(|it| is_an_id(&it.type_name)) {
-            bail!(
-                "{}.{} holds transaction ids, and the cluster's are far above the source's, so after going back a poller would pass over rows\nhint: cut over without --way-back",
-                table.name,
-                column.name
-            );
-        }
-    }
-    Ok(())
-}
-
 impl Import<'_> {
-    fn warn_of_keyless_json(&self, tables: &[tables::Table]) {
-        let has_json = |table: &&tables::Table| {
-            table
-                .columns
-                .iter()
-                .any(|it| it.type_name.trim_end_matches("[]") == "json")
-        };
-        for table in tables
-            .iter()
-            .filter(|it| it.key.is_empty())
-            .filter(has_json)
-        {
-            self.warn(format!(
-                "{} has no key and a json column, which PostgreSQL cannot compare: an update or a delete there will stop the way back",
-                table.name
-            ));
-        }
-    }
-
     /// Makes all but the slot, and so shows that the source can reach the cluster. `parameters` are
     /// added to the connection string, and override what it has.
     pub(crate) async fn prepare_way_back(&self, sides: &Sides, parameters: &str) -> Result<()> {
@@ -66,23 +33,7 @@ impl Import<'_> {
             },
             name,
         ) = (sides, &sides.state.name);
-        let is_superuser = sql::row(source, "SHOW is_superuser").await?.text(0) == "on";
-        ensure!(is_superuser, "--way-back needs a superuser in --from");
-        let encoding = sql::row(source, "SHOW server_encoding").await?;
-        ensure!(
-            encoding.text(0) == "UTF8",
-            "--way-back needs a source whose encoding is UTF8, since a feed gives no other"
-        );
-        let firing = "SELECT tgname || ' on ' || tgrelid::regclass FROM pg_trigger
-            WHERE tgenabled IN ('A', 'R') AND tgname <> 'ledgerline_import' AND (tgtype & 1 = 1 OR tgtype & 32 = 32)";
-        if let Some(trigger) = sql::texts(source, firing).await?.first() {
-            bail!(
-                "the source's trigger {trigger} fires for replicas, so the way back would repeat its effects\nhint: cut over without --way-back"
-            );
-        }
         let tables = tables::read(source).await?;
-        refuse_transaction_ids(&tables)?;
-        self.warn_of_keyless_json(&tables);
         let password = sql::random_hex(24)?;
         let verifier = postgres_protocol::password::scram_sha_256(password.as_bytes());
         let (database, publication) = (
@@ -174,13 +125,17 @@ pub async fn check_schemas(
         sql::relations("r")
     );
     let read = async |client| anyhow::Ok(BTreeSet::from_iter(sql::texts(client, &columns).await?));
-    if let Some(column) = read(source)
-        .await?
-        .symmetric_difference(&read(cluster).await?)
-        .next()
-    {
+    let (of_source, of_cluster) = (read(source).await?, read(cluster).await?);
+    if let Some(column) = of_cluster.difference(&of_source).next() {
         bail!(
-            "only one side has the column {column}\nhint: make the same change on the other, and try again"
+            "the cluster has the column {column}, and the source does not\n\
+             hint: if the cluster was changed after the cutover, make the same change on the source. If the source was, undo that"
+        );
+    }
+    if let Some(column) = of_source.difference(&of_cluster).next() {
+        bail!(
+            "the source has the column {column}, and the cluster does not\n\
+             hint: drop it on the source, or its whole table if the cluster lacks that, and try again"
         );
     }
     let unpublished = format!(
@@ -268,37 +223,4 @@ pub async fn remove(
             .await?;
     }
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn table_with(type_name: &str) -> tables::Table {
-        let column = tables::Column {
-            name: "writer".into(),
-            type_oid: 0,
-            modifier: -1,
-            type_name: type_name.into(),
-            equals: "=".into(),
-            is_simple: true,
-        };
-        tables::Table {
-            oid: 1,
-            name: "outbox".into(),
-            columns: vec![column],
-            generated: Vec::new(),
-            key: Vec::new(),
-            is_referenced: false,
-        }
-    }
-
-    #[test]
-    fn a_column_of_transaction_ids_is_refused_by_name() {
-        assert!(refuse_transaction_ids(&[table_with("bigint")]).is_ok());
-        for type_name in ["xid8", "xid8[]"] {
-            let refusal = refuse_transaction_ids(&[table_with(type_name)]).unwrap_err();
-            assert!(refusal.to_string().starts_with("outbox.writer holds"));
-        }
-    }
 }

@@ -116,6 +116,11 @@ impl Words {
         (self.0.array_windows()).any(|[word, column]| word == "set" && column == "id")
     }
 
+    pub fn names_every_table_of(&self, other: &Self) -> bool {
+        let tables = self.tables();
+        other.tables().iter().all(|it| tables.contains(it))
+    }
+
     fn tables(&self) -> Vec<String> {
         let is_index = self.has("index");
         let names_one = |word: &str| BEFORE_A_TABLE.contains(&word) || is_index && word == "on";

@@ -83,7 +83,8 @@ impl<'a> Case<'a> {
             let is_alike = |step: &Step<'_>| step.footprint.shares_a_table_with(&ours.footprint);
             let defines = |it: &Step<'_>| it.footprint.access == Access::Define && is_alike(it);
             let has_gate = (self.attempts.iter())
-                .any(|it| it.was_left_running() && it.steps_by(now).any(defines));
+                .filter(|it| it.was_left_running() && it.steps_by(now).any(defines))
+                .any(|it| !self.was_gate_removed(it, ours));
             let writes = |rival: &&Attempt<'_>| {
                 has_gate && (rival.steps_by(now)).any(|it| rival.locks(it) && is_alike(it))
             };
@@ -91,6 +92,23 @@ impl<'a> Case<'a> {
         };
         let wanted = self.failed_steps().filter(|it| self.victim.locks(it));
         wanted.map(queued_beside).max().unwrap_or(0)
+    }
+
+    /// Whether a writer of the same tables as `ours` had got past the gate of `definition` before the failed
+    /// statements were sent. One that began after the definition had settled cannot commit without removing it.
+    fn was_gate_removed(&self, definition: &Attempt<'_>, ours: &Step<'_>) -> bool {
+        let between = self.run.settled(definition)..self.failed.sent;
+        let writes_the_same = |it: &Step<'_>| {
+            it.footprint.access == Access::Write
+                && it.footprint.shares_a_table_with(&ours.footprint)
+                && it.words.names_every_table_of(&ours.words)
+        };
+        self.attempts.iter().any(|writer| {
+            between.contains(&writer.began())
+                && between.contains(&writer.ended())
+                && writer.has_certainly_committed()
+                && writer.steps.iter().any(writes_the_same)
+        })
     }
 
     /// How many others may have been running on the victim's coordinator.

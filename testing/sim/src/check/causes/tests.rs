@@ -193,6 +193,28 @@ fn a_refusal_needs_a_cause() {
 }
 
 #[test]
+fn an_abandoned_gate_excuses_a_crowd_only_until_a_writer_has_got_past_it() {
+    let mut run = calm();
+    (run.may_overload, run.settings.shard.max_crowd) = (true, 1);
+    let is_excused = |is_abandoned: bool, writer: Line<'_>| {
+        let mut definer = conversation(&[(1, 2, "ALTER TABLE t ADD m int", "")]);
+        if is_abandoned {
+            definer.exchanges[0].answer = None;
+        }
+        let lines = [writer, (20, 25, TWO, ""), (20, 25, ONE, "53000 crowd")];
+        let mut conversations = Vec::from(lines.map(|it| conversation(&[it])));
+        conversations.push(definer);
+        check_causes(&conversations, &run).is_ok()
+    };
+    let elsewhere = (10, 11, "UPDATE u SET n = 1 WHERE id = 2", "");
+    assert!(is_excused(true, elsewhere) && !is_excused(false, elsewhere));
+    assert!(!is_excused(true, (10, 11, TWO, "")));
+    assert!(is_excused(true, (3, 4, TWO, "")), "it may have come first");
+    assert!(is_excused(true, (10, 21, TWO, "")), "it had not got past");
+    assert!(is_excused(true, (10, 11, "SELECT n FROM t", "")));
+}
+
+#[test]
 fn a_name_is_there_or_gone_only_if_someone_may_have_left_it_so() {
     let (add, drop) = ("ALTER TABLE t ADD extra int", "ALTER TABLE t DROP extra");
     let there = (10, 11, add, "42701 column \"extra\" exists");

@@ -297,23 +297,31 @@ fn a_further_lock_by_key_at_read_committed() {
     );
 }
 
-/// The count of allocations moves by a fifth either way with the seed.
+/// The mean allocations, bytes of log and frames of these seconds after the load has ended.
+fn upkeep(seed: u64, [from, to]: [u64; 2]) -> [f64; 3] {
+    let form = |id| vec![transfer(id, (CREDIT, 5000 + id))];
+    let [before, after] = [from, to]
+        .map(|idle| totals_by_seed(seed, (form, Commits::Logged), 0, Duration::from_secs(idle)));
+    [0, 1, 2].map(|it| (after[it] - before[it]) / (to - from) as f64)
+}
+
+/// These seconds include one burst of allocations, at about the tenth, whose size depends on the seed.
 #[test]
 fn an_idle_second() {
-    const SEEDS: u64 = 6;
-    let form = |id| vec![transfer(id, (CREDIT, 5000 + id))];
-    let mut upkeep = [0.0; 3];
-    for seed in 0..SEEDS {
-        let [before, after] = [2, 12].map(|seconds| {
-            totals_by_seed(
-                seed,
-                (form, Commits::Logged),
-                0,
-                Duration::from_secs(seconds),
-            )
-        });
-        (0..3).for_each(|it| upkeep[it] += (after[it] - before[it]) / 10.0 / SEEDS as f64);
-    }
+    let upkeep = upkeep(0, [2, 12]);
     println!("upkeep: {upkeep:?}");
     assert!((0..3).all(|it| upkeep[it] <= MAX_UPKEEP[it]), "{upkeep:?}");
+}
+
+/// Before that burst the seed hardly matters, so the bound on allocations leaves only a seventh to spare.
+#[test]
+fn a_steady_idle_second_with_any_seed() {
+    const MOST: [f64; 3] = [7600.0, MAX_UPKEEP[1], MAX_UPKEEP[2]];
+    // A process's first run also fills its static tables, which would be subtracted from the second's count.
+    upkeep(0, [0, 1]);
+    for seed in 0..6 {
+        let upkeep = upkeep(seed, [2, 8]);
+        println!("upkeep with seed {seed}: {upkeep:?}");
+        assert!((0..3).all(|it| upkeep[it] <= MOST[it]), "{upkeep:?}");
+    }
 }

@@ -110,9 +110,13 @@ impl Books {
         self.rest(true);
     }
 
-    /// For a cluster that has gone back to before the tables were made: demands that their names are free.
+    /// For a cluster that has gone back to before the tables were made: demands that their names are free,
+    /// and that no client was given a wrong answer while they lasted.
     pub async fn check_gone(&self) -> Result<(), Violation> {
         self.rest(true);
+        if let Some(wrong) = self.0.wrong.take() {
+            return Err(Violation(wrong));
+        }
         loop {
             let making = async { self.0.cluster.connect(0).await?.execute(TABLES).await };
             match making.await {

@@ -17,7 +17,7 @@ use crate::check::Violation;
 use crate::cluster::{Cluster, Layout, Member};
 use crate::run::Summary;
 
-/// How far before the parting of two logs a recovery may go back.
+/// How far before the disaster a recovery may go back. Where logs have diverged, that is two of the oracle's windows.
 const MAX_STEP_BACK: Duration = Duration::from_secs(4);
 
 /// How long the cluster has for each thing that is demanded of it after the disaster.
@@ -86,7 +86,8 @@ impl Disaster<'_> {
         let (cluster, random) = (&self.cluster, &self.random);
         let (loses_shard, loses_oracle) =
             random.pick(&[(true, false), (true, false), (false, true), (true, true)]);
-        let before_the_books = Timestamp::ZERO + self.sim.host().wall_clock();
+        let now = || Timestamp::ZERO + self.sim.host().wall_clock();
+        let before_the_books = now();
         let books = Books::open(cluster, random.fork(), !loses_oracle).await;
         self.pause(&[1500, 2500]).await;
         if random.chance(0.3) {
@@ -106,7 +107,7 @@ impl Disaster<'_> {
         let victims = Vec::from_iter(groups.iter().filter(|it| it.0).map(|it| self.choose(it.1)));
         let lag = random.pick(&[Lag::None, Lag::Crashed, Lag::Isolated]);
         tracing::info!(?lag, loses_shard, loses_oracle, %shard, "the disaster begins");
-        let began = self.sim.now();
+        let (began, struck_at) = (self.sim.now(), now());
         self.strike(&victims, lag, &books).await;
 
         let mut discards = Vec::new();
@@ -116,10 +117,11 @@ impl Disaster<'_> {
         if lag == Lag::None && loss.is_some() && victims.iter().all(|it| it.0[2].is_buried()) {
             return Err(Violation(format!("a copy that had kept up cost {loss:?}")));
         }
-        // Diverged logs go back to some seconds before they parted, and the cluster may be younger than that.
-        let may_go_back_to =
-            |cut: Timestamp| loses_oracle && cut + MAX_STEP_BACK >= before_the_books;
-        if matches!(loss, Some(Loss::After(cut)) if cut < before_the_books && may_go_back_to(cut)) {
+        if matches!(loss, Some(Loss::After(cut)) if cut + MAX_STEP_BACK < struck_at) {
+            return Err(Violation(format!("a loss at {struck_at} cost {loss:?}")));
+        }
+        // The books may be younger than that step.
+        if loses_oracle && matches!(loss, Some(Loss::After(cut)) if cut < before_the_books) {
             self.demand("serve again", books.check_gone()).await??;
             return Ok(self.summary(0));
         }

@@ -342,6 +342,18 @@ impl Assembly {
         Witnessed::ask(&self.host, oracle, &self.reporter, &*disk.log, &reliance).await
     }
 
+    fn attend_to_oracle(&self, oracle: oracle::Client, cores: &Cores) {
+        let (host, reporter, commons) =
+            (&self.host, self.reporter.clone(), cores.commons().clone());
+        host.spawn(cutoff::watch(host.clone(), oracle.clone(), cores.clone()));
+        host.spawn(crate::void_tickets::answer_inquiry(
+            host.clone(),
+            oracle,
+            reporter,
+            commons,
+        ));
+    }
+
     fn discard_once_served(
         &self,
         old_copies: &OldCopies,
@@ -399,7 +411,7 @@ impl Assembly {
         let on_disk = Vec::from_iter(on_disk.filter_map(GroupId::shard));
         let cores = self.cores(disk, placement.clone());
         host.spawn(register.run(cores.commons().clone(), Keepers::Oracles(placement.clone())));
-        host.spawn(cutoff::watch(host.clone(), oracle, cores.clone()));
+        self.attend_to_oracle(oracle, &cores);
         let old_copies = OldCopies::find(&on_disk, &saved.get(), id);
         Follower::start(
             host,

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use base::{Host, NodeId, ShardId};
+use base::{ClusterVersion, Host, NodeId, ShardId};
 use futures_util::future::join_all;
 use multiraft::GroupSpec;
 use placement::{ClusterMap, ShardInfo, Stage};
@@ -79,6 +79,9 @@ impl Follower {
             (it.id, site.in_region(it.region()))
         });
         self.cores.commons().set_sites(self.id, sites.collect());
+        if map.cluster_version() >= ClusterVersion::V8 {
+            self.cores.commons().inquiry().allow();
+        }
         self.discard_the_unwanted(map);
         for shard in map.shards().iter().filter(|it| it.is_held_by(self.id)) {
             self.old_copies.forget(shard.id);

@@ -114,6 +114,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::LatestDraw => oracle::fuzz::LATEST_DRAW,
         Method::LogCarriedDecisions => oracle::fuzz::LOG_CARRIED_DECISIONS,
         Method::IsDiskFilling => oracle::fuzz::IS_DISK_FILLING,
+        Method::VoidTickets => oracle::fuzz::VOID_TICKETS,
         Method::ReadCarried => oracle::fuzz::READ_CARRIED,
         Method::DrawsOfSequence => oracle::fuzz::DRAWS_OF_SEQUENCE,
         Method::Incarnation => Bodies::request::<map::AskIncarnation>(),

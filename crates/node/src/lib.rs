@@ -39,6 +39,7 @@ mod saved_map;
 mod slowness;
 mod statistics_peers;
 mod stop;
+mod void_tickets;
 
 pub use admin::{
     Access, AccessError, Admin, Archive, Drain, Finalized, InitError, InitOptions, LastCopy, Later,

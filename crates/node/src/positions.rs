@@ -78,6 +78,12 @@ pub(crate) fn report_reliance(
     Ok(reliance)
 }
 
+/// Whether a forced recovery is under way that brings the oracle back from its last copy.
+pub(crate) fn is_oracle_given_up(reporter: &Reporter) -> bool {
+    let incarnation = reporter.bulletin().incarnation();
+    incarnation.is_some_and(|it| it.last_copies.contains_key(&GroupId::ORACLE))
+}
+
 /// What a data node that starts has learnt of how far its shards had got.
 pub(crate) enum Witnessed {
     UpTo(Box<Recorded>),
@@ -100,8 +106,7 @@ impl Witnessed {
     ) -> Self {
         let mut has_dissented = false;
         while !base::planted!("start-without-the-oracles-record") {
-            let incarnation = reporter.bulletin().incarnation();
-            if incarnation.is_some_and(|it| it.last_copies.contains_key(&GroupId::ORACLE)) {
+            if is_oracle_given_up(reporter) {
                 let is_empty = log.groups().iter().all(|it| it.shard().is_none());
                 let is_empty = is_empty && !base::planted!("refill-with-no-witness");
                 return Self::Nothing {

@@ -21,6 +21,7 @@
 //! | [`members`] | the part of Raft that is ours |
 //! | [`register`] | who must answer a read of the register of reinstatements |
 //! | [`five_copies`] | the restart rule with two old disks at once |
+//! | [`lost_promise`] | a prepare that is lost with two disks before its commit is asked for |
 //! | [`recovery`] | a forced recovery from a copy that is behind |
 //! | [`fence`] | a relayed request, while such a recovery raises its fence |
 //! | [`histories`] | a shard that outlives oracles which are put back from old disks |
@@ -46,6 +47,7 @@ pub mod histories;
 pub mod hot_row;
 pub mod index_load;
 pub mod lost_oracle;
+pub mod lost_promise;
 pub mod members;
 pub mod merge;
 pub mod pipeline;

@@ -11,6 +11,7 @@ use rpc::{Links, Server};
 use storage::Log;
 
 use crate::health::Health;
+use crate::inquiry::Inquiry;
 use crate::permits::Permits;
 use crate::register::Errands;
 use crate::throttle::Throttle;
@@ -26,6 +27,7 @@ pub struct Commons {
     /// Whether this node has led the oracle since then. That is work, but logs little.
     pub(crate) has_led_oracle: Flag,
     errands: Errands,
+    inquiry: Inquiry,
     sites: Mutex<Sites>,
     is_cut_off: AtomicBool,
     is_damaged: AtomicBool,
@@ -84,6 +86,7 @@ impl Commons {
             has_logged: Flag::default(),
             has_led_oracle: Flag::default(),
             errands: Errands::default(),
+            inquiry: Inquiry::default(),
             sites: Mutex::default(),
             is_cut_off: AtomicBool::default(),
             is_damaged: AtomicBool::default(),
@@ -101,6 +104,11 @@ impl Commons {
     /// What the groups want of the register of reinstatements. The node must see to these.
     pub fn errands(&self) -> &Errands {
         &self.errands
+    }
+
+    /// What the groups ask after two of their replicas have restarted together. The node must answer it.
+    pub fn inquiry(&self) -> &Inquiry {
+        &self.inquiry
     }
 
     /// Says whether this node lacks a direct link to the oracles, which its leaders depend on.

@@ -35,6 +35,7 @@ mod driver;
 pub mod fuzz;
 mod group;
 mod health;
+mod inquiry;
 mod leadership;
 mod log;
 mod message;
@@ -57,6 +58,7 @@ pub use group::{
     clear_contents,
 };
 pub use health::{Neighbours, Pulse, Verdict, Vitals};
+pub use inquiry::Inquiry;
 pub use leadership::{Appended, Deposed, Leadership};
 pub use message::Position;
 pub use register::{Candidacy, Errand, Errands};

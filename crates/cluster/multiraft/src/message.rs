@@ -73,6 +73,9 @@ pub enum Body {
     Ticketed(Ticket, Term, Message),
     /// From a leader to a learner. The reply will count for nothing, so any replica may give it.
     CatchUpAppend(Ticket, Term, Message),
+    /// From a replica that has yet to recover, and so may have forgotten entries. It waits until
+    /// [inquiries are allowed](crate::Inquiry::allow).
+    UnsureAnswer(Answer),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -11,6 +11,7 @@ pub const LIMITS_KEY: &[u8] = b"limits";
 pub const LINEAGE_KEY: &[u8] = b"lineage";
 pub const SUCCESSIONS_KEY: &[u8] = b"terms";
 pub const RETENTION_KEY: &[u8] = b"retention";
+pub const VOID_KEY: &[u8] = b"void";
 pub const TENURES_KEY: &[u8] = b"tenures";
 pub const LOGGED_KEY: &[u8] = b"logged";
 /// Followed by the timestamp of the last commit in the value, which is a [`CarriedRecords`].
@@ -51,12 +52,14 @@ pub enum Command<'a> {
     Lead(u64),
     /// Its second.
     Succeed(Succession),
-    /// Records for tickets that had none, some of which carry rows. This and the next two wait for cluster version 8.
+    /// Records for tickets that had none, some of which carry rows. This and the next three wait for cluster version 8.
     DecideCarrying(#[serde(borrow)] CarriedRecords<'a>),
     /// A leader has taken over these slots.
     TakeOver(Generation, Tenure),
     /// Each leader's shard has logged all commits up to the timestamp, by that position.
     Logged(Vec<(Tenure, Timestamp)>),
+    /// No ticket below this will commit, unless it already has.
+    Void(Ticket),
 }
 
 impl Command<'_> {

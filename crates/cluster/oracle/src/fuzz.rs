@@ -7,7 +7,7 @@ use crate::format::Command;
 use crate::protocol::{
     Ask, AwaitReceipt, ChangeCatalog, Decide, DecideCarrying, DecideSpaced, DrawsOfSequence,
     IsDiskFilling, LatestDraw, LeapCatalog, ReadCarried, Second, Summarize, Timestamps,
-    UnconfirmedTimestamps, WallClock,
+    UnconfirmedTimestamps, VoidTickets, WallClock,
 };
 
 pub const TIMESTAMPS: Bodies = Bodies::request::<Timestamps>();
@@ -25,6 +25,7 @@ pub const AWAIT_RECEIPT: Bodies = Bodies::request::<AwaitReceipt>();
 pub const ASK_DECISIONS: Bodies = Bodies::request::<Ask>();
 pub const LATEST_DRAW: Bodies = Bodies::request::<LatestDraw>();
 pub const DRAWS_OF_SEQUENCE: Bodies = Bodies::request::<DrawsOfSequence>();
+pub const VOID_TICKETS: Bodies = Bodies::request::<VoidTickets>();
 pub const SUMMARIZE_DECISIONS: Bodies = Bodies::request::<Summarize>();
 
 /// Reads any bytes as a command of the oracle's log.

@@ -1,6 +1,6 @@
 //! What the three oracles replicate, and how one of them comes to serve.
 
-use std::cell::{Ref, RefCell, RefMut};
+use std::cell::{Cell, Ref, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use storage::{Batch, DiskError, Space, Store, View};
 use crate::carried::{CarriedStatistics, HeldRows};
 use crate::disks::Disks;
 use crate::draws::Draws;
-use crate::format::{Command, LIMITS_KEY, Limits, PageNumber};
+use crate::format::{Command, LIMITS_KEY, Limits, PageNumber, VOID_KEY};
 use crate::lineage::Lineage;
 use crate::pages::Pages;
 use crate::positions::Positions;
@@ -42,6 +42,7 @@ pub struct Applied {
     lineage: RefCell<Lineage>,
     successions: RefCell<Successions>,
     held: RefCell<HeldRows>,
+    void_below: Cell<Ticket>,
     /// Not replicated. Each primary in this process adds to it.
     statistics: RefCell<CarriedStatistics>,
 }
@@ -58,6 +59,7 @@ impl Applied {
             lineage: RefCell::default(),
             successions: RefCell::default(),
             held: RefCell::default(),
+            void_below: Cell::default(),
             statistics: RefCell::default(),
             settings,
         }
@@ -85,6 +87,10 @@ impl Applied {
 
     pub fn held(&self) -> Ref<'_, HeldRows> {
         self.held.borrow()
+    }
+
+    pub fn void_below(&self) -> Ticket {
+        self.void_below.get()
     }
 
     pub fn statistics(&self) -> RefMut<'_, CarriedStatistics> {
@@ -157,6 +163,9 @@ impl StateMachine for Machine {
         self.applied.lineage.replace(Lineage::load(store)?);
         self.applied.successions.replace(Successions::load(store)?);
         self.applied.held.replace(HeldRows::load(store)?);
+        let saved = store.get(GroupId::ORACLE, Space::State, VOID_KEY)?;
+        let void_below = saved.map(|bytes| codec::decode(&bytes)).transpose()?;
+        self.applied.void_below.set(void_below.unwrap_or_default());
         Ok(())
     }
 
@@ -186,6 +195,8 @@ impl StateMachine for Machine {
             }
             Command::Forget(watermark) => pages.forget(watermark),
             Command::DeletePages(end) => pages.delete_below(end),
+            Command::Void(_) if base::planted!("forget-which-tickets-are-void") => {}
+            Command::Void(below) => self.applied.void_below.update(|it| it.max(below)),
             Command::Receipt(_) => {}
             Command::Lead(nonce) => self.applied.lineage.borrow_mut().extend(nonce),
             Command::Succeed(it) => self.applied.successions.borrow_mut().push(it),
@@ -219,6 +230,10 @@ impl StateMachine for Machine {
         self.applied.lineage.borrow_mut().save(batch);
         self.applied.successions.borrow_mut().save(batch);
         self.applied.held.borrow_mut().save(batch);
+        if self.applied.void_below() > Ticket::default() {
+            let void_below = codec::encode(&self.applied.void_below());
+            batch.put(GroupId::ORACLE, Space::State, &[VOID_KEY], &[&void_below]);
+        }
     }
 
     fn is_witness(&self) -> bool {

@@ -233,6 +233,10 @@ pub struct Answers {
 #[derive(Serialize, Deserialize)]
 pub struct Summarize;
 
+/// The same, once no more tickets below this one can commit. From cluster version 8.
+#[derive(Serialize, Deserialize)]
+pub struct VoidTickets(pub Ticket);
+
 /// Logs a state of a sequence, if one is given, and asks for the latest that is logged.
 #[derive(Serialize, Deserialize)]
 pub struct LatestDraw(pub base::Key, pub Option<crate::Draw>);
@@ -352,6 +356,14 @@ impl Message for Summarize {
 }
 
 impl Request for Summarize {
+    type Reply = Reply<Recorded>;
+}
+
+impl Message for VoidTickets {
+    const METHOD: Method = Method::VoidTickets;
+}
+
+impl Request for VoidTickets {
     type Reply = Reply<Recorded>;
 }
 

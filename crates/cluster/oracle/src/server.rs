@@ -16,7 +16,7 @@ use crate::primary::Primary;
 use crate::protocol::{
     Ask, AwaitReceipt, ChangeCatalog, Decide, DecideCarrying, DecideSpaced, Decided,
     DrawsOfSequence, IsDiskFilling, LatestDraw, LeapCatalog, ReadCarried, Refusal, Second, Share,
-    Summarize, Timestamps, UnconfirmedTimestamps, WallClock,
+    Summarize, Timestamps, UnconfirmedTimestamps, VoidTickets, WallClock,
 };
 use crate::receipts::Receipts;
 use crate::{CarriedStatistics, Settings};
@@ -122,6 +122,10 @@ impl Door {
             Ok(it.decider.ask(request).await?)
         });
         self.admit(server, async |_, it, Summarize| {
+            Ok(it.decider.recorded().await?)
+        });
+        self.admit(server, async |_, it, VoidTickets(below)| {
+            it.decider.void_tickets(below);
             Ok(it.decider.recorded().await?)
         });
         self.admit(server, async |_, it, request: LatestDraw| {

@@ -23,6 +23,7 @@ mod last_map;
 mod last_of_a_split;
 mod leaving;
 mod lost_definitions;
+mod lost_promises;
 mod oracles;
 mod payments;
 mod reckoning;

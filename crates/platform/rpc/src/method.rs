@@ -114,6 +114,7 @@ pub enum Method {
     LogSpacedDecisions = 71,
     LogCarriedDecisions = 113,
     ReadCarried = 114,
+    VoidTickets = 247,
 
     // What a forced recovery has decided: asked by nodes, and told by an operator.
     Incarnation = 54,

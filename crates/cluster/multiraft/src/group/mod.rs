@@ -174,6 +174,7 @@ impl Group {
         match envelope.body {
             Body::Question(boot, nonce, _) => self.answer(peer, boot, nonce),
             Body::Answer(answer) => self.take_answer(peer, answer),
+            Body::UnsureAnswer(answer) => self.take_unsure_answer(peer, answer),
             Body::Void(ticket) => self.renew_ticket(peer, ticket),
             Body::Ticketed(ticket, term, message) => {
                 if self.admits(peer, ticket) && !self.recovery.is_asking() {

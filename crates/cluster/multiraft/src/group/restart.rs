@@ -39,7 +39,8 @@
 //! outside the group can know better. Given such word, a replica goes on waiting though all have
 //! answered, and two whose logs both lack a commit cannot be vouched for. One that is vouched for alone
 //! takes that commit as its floor, and its term. If the others go on all the same, not having been told,
-//! there is nothing left to wait for, and it joins them.
+//! there is nothing left to wait for, and it joins them. That word may come too soon, so a replica that
+//! hears from another which has yet to recover waits for the answer to an [inquiry](crate::inquiry).
 
 use std::mem;
 use std::rc::Rc;
@@ -75,6 +76,7 @@ pub struct Recovery {
     /// A configuration that a voter has reported to this boot, in which this replica has no vote.
     excuse: Option<Rc<Configuration>>,
     disk: Trust,
+    doubt: Doubt,
     stage: Stage,
     stuck_ticks: u32,
 }
@@ -85,6 +87,14 @@ enum Trust {
     Empty,
     MaybeOld,
     VouchedFor,
+}
+
+/// Whether a peer that answered may have forgotten the same entries as this replica.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Doubt {
+    None,
+    AwaitingInquiry,
+    Settled,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,6 +120,7 @@ impl Recovery {
                 0 => Trust::Empty,
                 _ => Trust::MaybeOld,
             },
+            doubt: Doubt::None,
             stage: match spec.awaits_word {
                 true => Stage::AwaitingWord,
                 false => Stage::Asking,
@@ -136,6 +147,11 @@ impl Recovery {
 
     pub fn is_over(&self) -> bool {
         self.stage == Stage::Recovered
+    }
+
+    /// A group that is only being founded has nothing to forget.
+    fn may_have_forgotten(&self) -> bool {
+        !self.is_over() && self.reached.is_some()
     }
 
     /// Whether a word would tell it anything new.
@@ -187,7 +203,8 @@ impl Group {
         }
         self.send_questions();
         let awaits_register = self.recovery.is_asking() && self.recovery.reading.is_some();
-        if self.recovery.disk == Trust::VouchedFor || awaits_register {
+        let awaits_inquiry = self.recovery.doubt == Doubt::AwaitingInquiry;
+        if self.recovery.disk == Trust::VouchedFor || awaits_register || awaits_inquiry {
             self.weigh_reports();
         }
     }
@@ -197,7 +214,11 @@ impl Group {
             return;
         }
         self.recovery.enter(Stage::Asking);
-        let entry = entry.map(|(term, index)| Position { term, index });
+        self.note_committed(entry.map(|(term, index)| Position { term, index }));
+        self.weigh_reports();
+    }
+
+    fn note_committed(&mut self, entry: Option<Position>) {
         self.recovery.committed = self.recovery.committed.max(entry);
         // The entry may be later than the answers so far.
         let best = best_log(self.reports().map(|(_, it)| it)).max(self.last_position());
@@ -208,7 +229,6 @@ impl Group {
             }
             self.send_questions();
         }
-        self.weigh_reports();
     }
 
     /// Even a replica that is asking answers, or a whole group could never restart.
@@ -222,7 +242,32 @@ impl Group {
             ticket: self.peers[&peer].issued,
             report: self.own_report(),
         };
-        self.send_after_sync(peer, Body::Answer(answer));
+        let body = match !self.recovery.is_over() && self.context.commons.inquiry().is_allowed() {
+            true => Body::UnsureAnswer(answer),
+            false => Body::Answer(answer),
+        };
+        self.send_after_sync(peer, body);
+    }
+
+    pub(super) fn take_unsure_answer(&mut self, peer: NodeId, answer: Answer) {
+        if self.recovery.may_have_forgotten()
+            && self.recovery.doubt == Doubt::None
+            && !base::planted!("go-by-a-peer-that-has-restarted-too")
+        {
+            self.recovery.doubt = Doubt::AwaitingInquiry;
+            self.context.commons.inquiry().open();
+        }
+        self.take_answer(peer, answer);
+    }
+
+    fn settle_doubt(&mut self) {
+        if self.recovery.doubt == Doubt::AwaitingInquiry
+            && let Some(committed) = self.context.commons.inquiry().committed()
+        {
+            let entry = committed.get(&self.id).copied();
+            self.recovery.doubt = Doubt::Settled;
+            self.note_committed(entry);
+        }
     }
 
     pub(super) fn take_answer(&mut self, peer: NodeId, answer: Answer) {
@@ -357,6 +402,7 @@ impl Group {
                 nodes.extend(silent.map(|(node, _)| node));
             }
             match (nodes.is_empty(), self.recovery.stage == Stage::AwaitingWord) {
+                (true, false) if self.recovery.doubt == Doubt::AwaitingInquiry => Wait::CatchingUp,
                 (true, false) => Wait::DataLost,
                 (true, true) => Wait::Witness,
                 (false, _) => Wait::Answers(nodes),
@@ -486,10 +532,9 @@ impl Group {
     /// Whether all have answered, and some log is not empty, but none that could lead has an entry that
     /// was committed.
     fn is_every_copy_behind(&self) -> bool {
-        let may_have_forgotten = !self.recovery.is_over() && self.recovery.reached.is_some();
         let own = self.last_position();
         let logs = || self.reports().map(|(_, it)| it.last).chain([own]);
-        may_have_forgotten
+        self.recovery.may_have_forgotten()
             && logs().any(|it| it > Position::ORIGIN)
             && (own == Position::ORIGIN || !base::planted!("go-on-from-old-disks"))
             && Some(best_log(self.electable_reports()).max(own)) < self.recovery.committed
@@ -513,6 +558,7 @@ impl Group {
         if self.recovery.is_over() {
             return;
         }
+        self.settle_doubt();
         if self.recovery.reading.is_none() && self.needs_register() {
             self.recovery.reading = Some(self.context.commons.errands().add(self.id, None));
         }
@@ -529,6 +575,7 @@ impl Group {
         }
         let electable = || self.electable_reports().map(|it| &it.configuration);
         let is_answered = silent.is_empty()
+            && self.recovery.doubt != Doubt::AwaitingInquiry
             && self.is_history_in(self.latest_configurations().iter())
             && self.is_history_in(electable().chain([&self.configuration]))
             && !self.is_every_copy_behind();

@@ -149,6 +149,7 @@ fn each_planted_bug_fails_the_story_that_is_about_it() {
             "finish-unwanted-jobs",
             "follow-a-leader-below-the-note",
             "forget-a-false-alarm",
+            "go-by-a-peer-that-has-restarted-too",
             "go-on-from-old-disks",
             "never-demote",
             "keep-an-unused-word",

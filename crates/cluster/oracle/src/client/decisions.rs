@@ -323,6 +323,13 @@ impl Client {
         Ok(recorded)
     }
 
+    /// Has the oracle commit no more tickets below this one. What is then recorded covers all that it has.
+    pub async fn void_tickets(&self, below: Ticket) -> Result<Recorded, Unavailable> {
+        let request = crate::protocol::VoidTickets(below);
+        let ask = async |primary: &Link| primary.call(&request, CALL_TIMEOUT).await;
+        Ok(self.0.ask_primary(ask).await?.0)
+    }
+
     /// A committed entry of the oracle's log, at or after every record of which this client has been told.
     pub fn position(&self) -> Position {
         self.0.position.get()

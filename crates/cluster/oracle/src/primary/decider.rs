@@ -52,12 +52,12 @@ impl Decider {
         let carrier = Carrier::new(tenures, applied.settings(), host.now(), is_filling);
         Self {
             carrier: carrier.into(),
+            tail: Tail::new(applied.void_below()).into(),
             host: host.clone(),
             leadership,
             issuer,
             applied,
             receipts,
-            tail: RefCell::default(),
             tail_shrank: Signal::default(),
             watermark_rose: Signal::default(),
         }
@@ -307,6 +307,16 @@ impl Decider {
     ) -> Result<Vec<(base::Key, Draw)>, Deposed> {
         (self.leadership.propose(codec::encode(&Command::Receipt(0)))).await?;
         Ok(self.applied.draws().of_sequence(counter))
+    }
+
+    /// Has no more tickets below this one commit, here or under a successor that has a later entry of this term.
+    pub fn void_tickets(&self, below: Ticket) {
+        // It may come from a history that these oracles have lost, and lie far ahead.
+        let below = below.min(Ticket(self.issuer.issued()));
+        if self.tail.borrow_mut().void(below) {
+            let command = codec::encode(&Command::Void(below));
+            drop(self.leadership.propose(command));
+        }
     }
 
     pub async fn recorded(self: Rc<Self>) -> Result<Recorded, Deposed> {

@@ -11,11 +11,12 @@ use crate::{Answer, CatalogEpoch, Outcome, Reads, Stamp, Ticket, Verdict};
 pub type Committed<'a> = &'a dyn Fn(Ticket) -> Option<Outcome>;
 
 /// What this primary has appended to the log, and has not yet seen committed.
-#[derive(Default)]
 pub struct Tail {
     /// A page stays until all of its records are committed, so look among the committed ones first.
     pages: HashMap<PageNumber, TailPage>,
     watermark: Ticket,
+    /// What was promised under an earlier ticket may have been lost since, with two of a shard's disks.
+    void_below: Ticket,
 }
 
 #[derive(Default)]
@@ -34,6 +35,21 @@ pub struct Step<'a> {
 }
 
 impl Tail {
+    pub fn new(void_below: Ticket) -> Self {
+        Self {
+            pages: HashMap::default(),
+            watermark: Ticket::default(),
+            void_below,
+        }
+    }
+
+    /// Returns whether more tickets are void than before.
+    pub fn void(&mut self, below: Ticket) -> bool {
+        let is_higher = below > self.void_below;
+        self.void_below = self.void_below.max(below);
+        is_higher
+    }
+
     /// Returns whether the watermark rose.
     pub fn forget(&mut self, watermark: Ticket) -> bool {
         let is_higher = watermark > self.watermark;
@@ -126,6 +142,13 @@ impl Step<'_> {
         }
         let conflicts = commit.conflicts.as_deref();
         let mut proxies = conflicts.iter().flat_map(|it| &it.proxies);
+        let is_void = |it: &Ticket| *it < self.tail.void_below;
+        if (is_void(&ticket) || proxies.clone().any(is_void))
+            && !base::planted!("commit-a-void-ticket")
+        {
+            tracing::debug!(?ticket, "a void ticket is aborted");
+            return Ok(Record::ABORT);
+        }
         if proxies.any(|it| self.outcome(*it).is_some()) && !base::planted!("outlive-a-proxy") {
             return Ok(Record::ABORT);
         }

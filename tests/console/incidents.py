@@ -176,10 +176,14 @@ def a_waiter_with_a_long_key_stays_in_view_among_idle_transactions(browser: WebD
 
 
 def a_wait_on_the_fast_path_is_shown(browser: WebDriver, cluster: Cluster) -> None:
-    with cluster.session() as holder:
+    with ThreadPoolExecutor() as pool, cluster.session(autocommit=True) as waiter, cluster.session() as holder:
         holder.execute("UPDATE t SET n = 0 WHERE id = 1")
-        with cluster.repeating("UPDATE t SET n = 2 WHERE id = 1", "SET lock_timeout = '900 ms'"):
-            sees(browser, "lasting", f"1 fast-path transaction waiting for {holder.info.backend_pid}, which has t ")
+        browser.execute_script(RECORD, "lasting")
+        waiting = pool.submit(waiter.execute, "UPDATE t SET n = 2 WHERE id = 1")
+        until(browser, lambda: f"waits for {holder.info.backend_pid}" in row_of(browser, waiter), "the waiter is not shown")
+        assert not any("fast-path" in it for it in browser.execute_script("return texts")), "the wait was shown without its session"
+        holder.rollback()
+        waiting.result()
 
 
 def a_migration_that_waits_names_its_table(browser: WebDriver, cluster: Cluster) -> None:

@@ -75,10 +75,10 @@ function sessions(rows) {
   ]);
 }
 
-/** The shards know a transaction on the fast path only by its number. @param {UnnamedWait} it @returns {Element} */
+/** A lock that many transactions on the fast path share belongs to no one session. @param {UnnamedWait} it @returns {Element} */
 function unnamedWait({ blocked_by: blocker, wants, waiters }) {
   const text = `${counted(waiters, "fast-path transaction")} waiting for ${blocker || "a commit"}, which has ${wants}. `;
-  return element("p", { class: "toned warn note" }, text, small("Their sessions show as active for up to 4 s."));
+  return element("p", { class: "toned warn note" }, text, small("Their sessions show as active."));
 }
 
 /** @param {HotKey} it @returns {Element} */

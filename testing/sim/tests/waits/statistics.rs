@@ -79,6 +79,34 @@ fn a_blocker_of_any_kind_is_found_and_ended_from_another_coordinator() {
     }
 }
 
+/// A lone `UPDATE` takes the fast path, where it is committed on another thread and not by its session.
+#[test]
+fn a_session_on_the_fast_path_is_shown_as_blocked_at_once() {
+    let update = "UPDATE accounts SET balance = balance + 1 WHERE id = 7";
+    let kinds = [
+        (update, "transactionid"),
+        ("LOCK accounts", "relation"),
+        ("ALTER TABLE accounts DROP owner", "relation"),
+    ];
+    for (hold, event) in kinds {
+        tell(SCHEMA, async |pair| {
+            let mut waiter = session(pair, update).await;
+            let hold = format!("SET application_name = batch; BEGIN; {hold}");
+            let mut blocker = session(pair, &hold).await;
+            let operator = async {
+                pair.cluster.host().sleep(Duration::from_millis(300)).await;
+                let expected = format!("batch idle in transaction {event}");
+                assert_eq!(pair.second(BLOCKED).await, expected, "{hold}");
+                let nameless = "SELECT count(*) FROM ledgerline.lock_waits WHERE pid IS NULL";
+                assert_eq!(pair.second(nameless).await, "0", "{hold}");
+                blocker.execute("ROLLBACK").await.unwrap();
+            };
+            zip(waiter.execute(update), operator).await.0.unwrap();
+            assert_eq!(pair.second(BLOCKED).await, "SELECT 0");
+        });
+    }
+}
+
 #[test]
 fn a_cancel_ends_only_the_statement_and_a_termination_the_session_too() {
     tell(SCHEMA, async |pair| {

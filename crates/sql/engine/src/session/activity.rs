@@ -10,14 +10,19 @@ use super::{Block, Session};
 use crate::{CommandTag, Origin, Prepared, Reported};
 
 impl Session {
-    /// Lists it in `pg_stat_activity`. Its connection must have been [set](Self::set_connection).
+    /// Lists it in `pg_stat_activity`. Its [connection](Self::set_connection) and its
+    /// [cancel flag](Self::set_cancel_flag) must have been set.
     pub fn enlist(&self, address: Option<SocketAddr>, signal: impl Fn(Signal) + 'static) {
-        let locks = self.session_state.locks.clone();
+        let (locks, cancel) = (self.session_state.locks.clone(), self.cancel.clone());
+        let transactions = move || {
+            let ordinary = locks.transactions();
+            ordinary.into_iter().chain(cancel.running()).collect()
+        };
         self.session_state.activity.attach(Client {
             pid: Pid(self.session_state.connection_id),
             address,
             signal: Box::new(signal),
-            transactions: Box::new(move || locks.transactions()),
+            transactions: Box::new(transactions),
         });
     }
 

@@ -44,8 +44,12 @@ impl Coordinator {
             Some(_) => deadline.min(self.0.host.now() + MAX_UNTIMED_WAIT),
             None => deadline,
         };
-        let writing = self.before(deadline, &timeouts.cancel, self.write_in_order(write_set));
-        let (transaction, written) = writing.await??;
+        let cancel = &timeouts.cancel;
+        let beginning = self.before(deadline, cancel, self.begin_in_order(write_set));
+        let mut transaction = beginning.await??;
+        let _running = cancel.note_running(transaction.id());
+        let writing = write_in_order(&mut transaction, write_set);
+        let written = self.before(deadline, cancel, writing).await??;
         let committed = transaction.commit_checked(async |_| refuse_new_schema());
         let echoes = || written.into_iter().filter_map(echo_in).collect();
         match committed.await {
@@ -60,26 +64,13 @@ impl Coordinator {
 
     /// An error is confirmed by no commit, so it rests on a fresh timestamp: that checks the
     /// schema, and makes each leader show by its lease that it is not out of date.
-    async fn write_in_order(
-        &self,
-        write_set: &mut WriteSet,
-    ) -> Result<(Transaction, Vec<Written>), WriteSetError> {
+    async fn begin_in_order(&self, write_set: &WriteSet) -> Result<Transaction, WriteSetError> {
         let start = self.0.oracle.now().await.ok();
         let start = start.filter(|start| start.catalog == write_set.catalog);
         let start = start.ok_or(WriteSetError::NeedsSnapshot)?;
         let mut transaction = Transaction::new(&self.0, start, WriteBasis::Blind);
         (transaction.log, transaction.marks) = (write_set.log.clone(), Marks::Unbegun);
-        let mut written = Vec::new();
-        for (place, changes) in mem::take(&mut write_set.rounds).into_iter().enumerate() {
-            match transaction.write(changes).await {
-                Ok(answers) => written.extend(answers),
-                Err(error @ (TxnError::Sql(_) | TxnError::Duplicate(_))) => {
-                    return Err(WriteSetError::Round(place, error));
-                }
-                Err(_) => return Err(WriteSetError::NeedsSnapshot),
-            }
-        }
-        Ok((transaction, written))
+        Ok(transaction)
     }
 
     pub(super) async fn before<F: Future>(
@@ -94,4 +85,21 @@ impl Coordinator {
         };
         or(async { Ok(work.await) }, expiry).await
     }
+}
+
+async fn write_in_order(
+    transaction: &mut Transaction,
+    write_set: &mut WriteSet,
+) -> Result<Vec<Written>, WriteSetError> {
+    let mut written = Vec::new();
+    for (place, changes) in mem::take(&mut write_set.rounds).into_iter().enumerate() {
+        match transaction.write(changes).await {
+            Ok(answers) => written.extend(answers),
+            Err(error @ (TxnError::Sql(_) | TxnError::Duplicate(_))) => {
+                return Err(WriteSetError::Round(place, error));
+            }
+            Err(_) => return Err(WriteSetError::NeedsSnapshot),
+        }
+    }
+    Ok(written)
 }

@@ -17,10 +17,10 @@ use protocol::{Reads, WriteBasis};
 use crate::commit_driver::{CommitOwner, KEEP_ALIVE_TIMEOUT, ask_to_commit, drive, prepare};
 use crate::coordinator::locked_timeout;
 use crate::error::stale_read;
-use crate::marks::Promises;
 use crate::read_set::table_tombstones_of;
-use crate::refresh::ReadTracker;
-use crate::transaction::Reach;
+use crate::snapshot::read_tracker::ReadTracker;
+use crate::transaction::parts::Reach;
+use crate::transaction::promises::Promises;
 use crate::watches::Watches;
 use crate::{Interruption, Isolation, Transaction, TxnError};
 

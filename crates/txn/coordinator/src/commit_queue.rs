@@ -7,16 +7,16 @@
 //! turn's outcomes. Each transaction goes back with its outcome, to be freed where it was made.
 
 use std::future;
-use std::rc::Rc;
 use std::sync::{Arc, OnceLock};
 
 use base::waiting::Observer;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::blind::job::{Job, Outcome, Queued};
-use crate::blind::{PendingCommits, SharedCrowds};
+use crate::blind::PendingCommits;
 use crate::draws::DrawQueue;
 use crate::gathering::Gathering;
+use crate::waves::crowds::SharedCrowds;
+use crate::write_set::job::{Job, Lanes, Outcome, Queued};
 use crate::{Coordinator, Timeouts, WriteSet};
 
 type WayBack = mpsc::UnboundedSender<Vec<(Box<Job>, Outcome)>>;
@@ -41,12 +41,6 @@ struct Entrances {
 /// All of one coordinator's commit queues are opened with the same.
 #[derive(Clone, Default)]
 pub struct FirstCommitQueue(Arc<OnceLock<Entrances>>);
-
-/// Where one thread hands in its transactions.
-pub struct Lanes {
-    usual: Rc<Gathering<Box<Job>>>,
-    of_waves: Rc<Gathering<Box<Job>>>,
-}
 
 impl Coordinator {
     /// Starts committing, on this thread, whatever is put in the commit queue.

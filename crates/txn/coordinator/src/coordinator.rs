@@ -7,15 +7,14 @@ use std::time::Duration;
 use base::{Generation, HashMap, Host, ShardId, SharedCell, SlotRange, Timestamp, TxnId};
 use futures_util::future::LocalBoxFuture;
 use oracle::{CatalogEpoch, Stamp, Unavailable};
-use protocol::{BulkLane, Router};
-use protocol::{KEEP_ALIVE_EVERY, KeepAlive, ToShard};
+use protocol::{BulkLane, KEEP_ALIVE_EVERY, KeepAlive, Router, ToShard};
 
 use crate::acks::Acks;
-use crate::blind::Waves;
 use crate::change_log::LogNumbers;
-use crate::commit_queue::Lanes;
 use crate::draws::DrawLane;
 use crate::holds::Holds;
+use crate::waves::Waves;
+use crate::write_set::job::Lanes;
 use crate::{Interruption, TxnError};
 
 /// How long a transaction that holds locks waits for the oracle: time enough for a failover.
@@ -57,7 +56,7 @@ pub struct Shared {
     /// The slots in which each running transaction may hold locks or watches.
     pub writers: SharedCell<HashMap<TxnId, Vec<SlotRange>>>,
     pub(crate) acks: SharedCell<Acks>,
-    pub(crate) xids: crate::xid::Xids,
+    pub(crate) xids: crate::xid_record::Xids,
 }
 
 impl Coordinator {

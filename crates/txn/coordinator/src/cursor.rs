@@ -16,11 +16,10 @@
 //! A queue's cursor takes whichever rows are free, and others are always changing those. So its search
 //! is not checked, and it passes over the rows that it would not have found at its opening.
 
-use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
 
-use base::{Key, TableId, Timestamp, TxnId};
+use base::{Key, Timestamp, TxnId};
 use bytes::Bytes;
 use futures_util::future::{try_join, try_join_all};
 use protocol::{Reads, Refusal, Written};
@@ -29,62 +28,11 @@ use types::ColumnSet;
 use crate::coordinator::Shared;
 use crate::read_set::ReadSet;
 use crate::snapshot::Snapshot;
+use crate::snapshot::openings::{Awaited, Opening, Openings};
 use crate::{Reader, Transaction, TxnError};
 
-/// When a cursor was opened, in a transaction above READ COMMITTED.
-pub struct Opening {
-    timestamp: Cell<Timestamp>,
-    /// False while opening and fetching are one step, which may read as a plain statement does.
-    is_dated: Cell<bool>,
-    /// Nothing after its first fetch.
-    awaited: RefCell<Awaited>,
-    /// Whether it reads only to find rows that it can lock without waiting.
-    is_of_a_queue: bool,
-}
-
-/// What a cursor would rather read before the snapshot moves.
-#[derive(Clone, Default)]
-pub enum Awaited {
-    #[default]
-    Nothing,
-    Keys(Rc<[Key]>, ColumnSet),
-    Tables(Vec<TableId>),
-    /// Whatever its routines read.
-    Anything,
-    /// Nothing, since it is a queue's.
-    FreeRows,
-}
-
-/// Those of one transaction's cursors.
-#[derive(Default)]
-pub struct Openings(Vec<Weak<Opening>>);
-
-impl Openings {
-    /// The awaited keys, which must be unchanged for the snapshot to move on from `snapshot`.
-    pub fn to_reads(&self, snapshot: Timestamp) -> impl Iterator<Item = Reads> {
-        let open = self.0.iter().filter_map(Weak::upgrade);
-        open.filter_map(move |opening| match &*opening.awaited.borrow() {
-            Awaited::Keys(keys, columns) if opening.is_dated.get() => Some(Reads {
-                snapshot: snapshot.max(opening.timestamp.get()),
-                keys: keys.to_vec(),
-                spans: Vec::new(),
-                columns: *columns,
-            }),
-            _ => None,
-        })
-    }
-
-    /// What the cursors from before `timestamp` await, if their keys are not known.
-    pub fn awaited_before(&self, timestamp: Timestamp) -> impl Iterator<Item = Awaited> {
-        let open = self.0.iter().filter_map(Weak::upgrade);
-        let older = open.filter(move |it| it.is_before(timestamp));
-        (older.map(|it| it.awaited.borrow().clone()))
-            .filter(|it| matches!(it, Awaited::Tables(_) | Awaited::Anything))
-    }
-}
-
 impl Opening {
-    fn is_before(&self, timestamp: Timestamp) -> bool {
+    pub(crate) fn is_before(&self, timestamp: Timestamp) -> bool {
         self.is_dated.get() && self.timestamp.get() < timestamp
     }
 

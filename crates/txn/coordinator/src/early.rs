@@ -12,39 +12,16 @@
 //!
 //! Whatever fails the check is done again in the plain way, with the proof as its snapshot.
 
-use std::cell::Cell;
 use std::rc::Rc;
 
 use base::{Key, Timestamp, TxnId};
-use bytes::Bytes;
 use oracle::{CatalogEpoch, Stamp, Unavailable};
 use protocol::{Caller, ReadNewest, ToShard, WriteBasis};
 
 use crate::freshness::newest_unless_down;
 use crate::snapshot::Snapshot;
+use crate::snapshot::early_row::{EarlyRow, Unproven};
 use crate::{Coordinator, Isolation, OwnWrites, Transaction, TxnError};
-
-/// A row that was read before its transaction had a snapshot.
-pub struct EarlyRow {
-    pub(crate) key: Key,
-    pub(crate) row: Option<Bytes>,
-    /// It was the same as of this.
-    since: Stamp,
-    lease: Timestamp,
-}
-
-/// What the proof of a running statement must show. While this lives, its transaction reads no row and
-/// waits for no lock.
-pub struct Unproven {
-    epoch: CatalogEpoch,
-    least_lease: Cell<Timestamp>,
-}
-
-impl Unproven {
-    pub(crate) fn note_lease(&self, lease: Timestamp) {
-        self.least_lease.update(|least| least.min(lease));
-    }
-}
 
 fn proves(proof: &Snapshot, epoch: CatalogEpoch, lease: Timestamp) -> bool {
     (proof.timestamp <= lease || base::planted!("prove-past-the-lease"))

@@ -9,11 +9,8 @@ use base::TxnId;
 use oracle::{CatalogEpoch, Stamp};
 
 use crate::coordinator::{Plans, Shared};
+use crate::transaction::parts::PlanInUse;
 use crate::{Coordinator, Transaction};
-
-/// Held by each running statement and each open cursor, whose plan may have yet to read anything.
-#[derive(Clone, Default)]
-pub struct PlanInUse(Rc<()>);
 
 impl Transaction {
     /// Until this is dropped, its snapshot moves only where its plans [suit](Plans::suit).
@@ -22,7 +19,7 @@ impl Transaction {
     }
 
     pub(crate) fn has_plans_in_use(&self) -> bool {
-        Rc::strong_count(&self.plans_in_use.0) > 1
+        self.plans_in_use.is_shared()
     }
 }
 

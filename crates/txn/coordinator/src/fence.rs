@@ -24,24 +24,22 @@
 //!
 //! Those are *lock fences*. A statement's arrival raises a [weaker kind](crate::freshness).
 
-use std::cell::Cell;
 use std::rc::Rc;
 
-use base::{HashSet, Key, SharedCell, Timestamp, TxnId};
+use base::{Key, SharedCell, Timestamp};
 use futures_util::future::{try_join, try_join_all};
 use oracle::Stamp;
 use protocol::{Aim, Change, Reads, Refusal, Written};
-use tokio::sync::OnceCell;
-use types::{Action, ColumnSet};
+use types::ColumnSet;
 
 use crate::column_read_set::ColumnReadSet;
 use crate::coordinator::Shared;
-use crate::freshness::{Arrival, Freshness};
-use crate::pieces::Fate;
 use crate::read_set::{ReadSet, add_table_tombstones};
-use crate::refresh::ReadCounts;
-use crate::shard_progress::ShardProgress;
 use crate::snapshot::Snapshot;
+use crate::snapshot::arrival::{Arrival, Freshness};
+use crate::snapshot::fence_state::{Fence, FenceKind, Sights};
+use crate::snapshot::fenced_read::{FencedRead, Outcome};
+use crate::transaction::fate::Fate;
 use crate::{Reader, Transaction, TxnError, WriteBasis};
 
 /// How many of its locked rows a transaction remembers, to read them back without a fence.
@@ -50,170 +48,14 @@ const MAX_HELD_KEYS: usize = 64;
 /// that has moved needs no more checks. More, or any span, might be checked again after every write.
 const MAX_KEYS_TO_CHECK_FIRST: usize = 64;
 
-/// What a fence follows, which decides what becomes of a read that cannot be held to it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum FenceKind {
-    /// A sight. The read fails.
-    Lock,
-    /// The arrival of a statement. The read is as of the snapshot, and its transaction is stale.
-    Arrival,
-}
-
-/// A time after some sights, or after a statement's arrival, which is chosen when it is first needed.
-pub struct Fence {
-    pub(crate) txn: TxnId,
-    kind: FenceKind,
-    /// Of an arrival fence: the lock fence before it, to which its reads are held even if they are stale.
-    lock_fence: Option<Rc<Fence>>,
-    stamp: OnceCell<Stamp>,
-    /// Whether the oracle has been asked for that, so that it may be older than a later statement.
-    is_requested: Cell<bool>,
-    /// Whether the earlier reads have been gathered, to check them for a move here.
-    has_begun_a_move: Cell<bool>,
-    /// Whether the one attempt to move the snapshot here has succeeded.
-    has_moved: OnceCell<bool>,
-    /// Of the reads behind it. They hold at its timestamp, so they do not keep the snapshot from there.
-    reads: Cell<ReadCounts>,
-}
-
-/// The part of a read set that only the default level has.
-#[derive(Default)]
-pub struct Sights {
-    /// What its readers have read. The rest of the read set has only what its writes have.
-    pub read_set: ColumnReadSet,
-    /// Whether it has had one since its last fence was raised.
-    has_new: bool,
-    /// Its locked rows are in no read set, so the snapshot may move only if it still has these locks.
-    progress: ShardProgress,
-    /// Rows that it will hold to its end, and that its snapshot therefore shows as they are.
-    held: HashSet<Key>,
-    /// See [`Reader::ignore_found_rows_of`].
-    ignores_found_rows: HashSet<base::TableId>,
-    /// Where the snapshot is being moved to, or last was.
-    destination: Timestamp,
-    pub freshness: Freshness,
-}
-
-/// A read's answer, or an error that tells of the rows as an answer does.
-pub(crate) type Outcome<T> = Result<T, TxnError>;
-
-/// Fails with an error that tells nothing of the rows.
-pub(crate) fn outcome_of<T>(answer: Result<T, TxnError>) -> Result<Outcome<T>, TxnError> {
-    match answer {
-        outcome @ (Ok(_) | Err(TxnError::Sql(_))) => Ok(outcome),
-        Err(error) => Err(error),
-    }
-}
-
-/// One request's worth of reading, which can be made at any timestamp.
-pub(crate) trait FencedRead<T> {
-    async fn at(&mut self, timestamp: Timestamp) -> Result<T, TxnError>;
-
-    /// Notes what `answer` has told of. It is `None` after an error.
-    fn note_extent(&self, answer: Option<&T>, read_set: &mut ReadSet);
-
-    /// True only if nobody could tell the two answers apart.
-    fn are_alike(&self, one: &T, other: &T) -> bool;
-
-    /// The outer error tells nothing of the rows.
-    async fn outcome_at(&mut self, timestamp: Timestamp) -> Result<Outcome<T>, TxnError> {
-        outcome_of(self.at(timestamp).await)
-    }
-
-    /// The same, with the lease of the shard's leader if that says that the outcome is also the newest.
-    async fn newest_at(
-        &mut self,
-        timestamp: Timestamp,
-    ) -> Result<(Outcome<T>, Option<Timestamp>), TxnError> {
-        Ok((self.outcome_at(timestamp).await?, None))
-    }
-
-    /// What must be unchanged since `snapshot` for `outcome` to hold.
-    fn reads(&self, outcome: &Outcome<T>, columns: ColumnSet, snapshot: Timestamp) -> Vec<Reads> {
-        let mut read_set = ColumnReadSet::default();
-        read_set.add(columns, |it| self.note_extent(outcome.as_ref().ok(), it));
-        read_set.to_reads(snapshot)
-    }
-}
-
 /// What a statement that takes explicit locks has read, other than to find the rows to lock.
 ///
 /// Its author cannot tell in which order it reads and locks, so all these reads must hold at a fence
 /// that follows its last lock.
 #[derive(Default)]
 pub struct LockingReads {
-    read_set: Rc<SharedCell<ColumnReadSet>>,
+    pub(crate) read_set: Rc<SharedCell<ColumnReadSet>>,
     fence: SharedCell<Option<Rc<Fence>>>,
-}
-
-impl Fence {
-    fn new(txn: TxnId, kind: FenceKind, lock_fence: Option<Rc<Self>>) -> Rc<Self> {
-        Rc::new(Self {
-            txn,
-            kind,
-            lock_fence,
-            stamp: OnceCell::new(),
-            is_requested: Cell::new(false),
-            has_begun_a_move: Cell::new(false),
-            has_moved: OnceCell::new(),
-            reads: Cell::default(),
-        })
-    }
-
-    fn on_lock(txn: TxnId) -> Rc<Self> {
-        Self::new(txn, FenceKind::Lock, None)
-    }
-
-    pub(crate) fn on_arrival(txn: TxnId, lock_fence: Option<Rc<Self>>) -> Rc<Self> {
-        Self::new(txn, FenceKind::Arrival, lock_fence)
-    }
-
-    pub(crate) fn is_requested(&self) -> bool {
-        self.is_requested.get()
-    }
-
-    pub(crate) fn has_begun_a_move(&self) -> bool {
-        self.has_begun_a_move.get()
-    }
-
-    pub(crate) fn has_failed_to_move(&self) -> bool {
-        self.has_moved.get() == Some(&false)
-    }
-
-    pub fn count_read(&self, count: impl FnOnce(ReadCounts) -> ReadCounts) {
-        self.reads.update(count);
-    }
-
-    pub(crate) async fn stamp(&self, shared: &Shared) -> Result<Stamp, TxnError> {
-        self.is_requested.set(true);
-        let now = || shared.while_holding_locks(shared.oracle.now());
-        Ok(*self.stamp.get_or_try_init(now).await?)
-    }
-}
-
-impl Sights {
-    /// Whether any shard has answered a write or a lock of the transaction's.
-    pub fn has_locks(&self) -> bool {
-        self.progress.iter().next().is_some()
-    }
-
-    /// Whether `change` is all but certain to conflict if its row is newer than the snapshot.
-    pub fn has_read_what_is_changed_by(&self, key: &Key, change: &Change) -> bool {
-        let Some(read) = self.read_set.columns_at(key) else {
-            return false;
-        };
-        match change {
-            _ if read == ColumnSet::ALL => true,
-            Change::Mutate(mutation, _) => match &mutation.action {
-                Action::Update { assignments, .. } => {
-                    read.overlaps(assignments.iter().map(|it| it.column).collect())
-                }
-                Action::Delete => false,
-            },
-            Change::Lock(_) | Change::Put(_) | Change::Remove(_) => false,
-            Change::Insert(_) | Change::InsertOrFind(..) => true,
-        }
-    }
 }
 
 impl Reader {

@@ -7,12 +7,12 @@ use futures_util::future::try_join_all;
 use protocol::{
     Allot, Availability, Change, IfHeld, Mode, Search, TestLocks, ToShard, WriteBasis, Written,
 };
-
 use types::{Value, key};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::scatter::{across_splits, in_order, scatter};
 use crate::statement::Asked;
+use crate::transaction::parts::Terms;
 use crate::{Isolation, Reader, Transaction, TxnError};
 
 /// A search can do without an allotment, so a shard that is away is not waited for.
@@ -27,18 +27,6 @@ pub struct Found<'a> {
     /// [`WriteBasis::Newest`].
     pub write_basis: WriteBasis,
     pub search: Option<&'a Search>,
-}
-
-/// What the requests of the write that is under way say of its statement.
-#[derive(Default)]
-pub(crate) struct Terms {
-    pub minds_stale_rows: bool,
-    /// Whether each change is made only once those before it have been.
-    pub is_in_order: bool,
-    pub never_waits: bool,
-    /// While the halves of a shard that has split are asked how far such a write had got.
-    pub only_reports: bool,
-    pub search: Option<Box<Search>>,
 }
 
 impl Transaction {

@@ -28,34 +28,14 @@ use protocol::{Newest, ReadNewest, Refusal, ToShard};
 use types::ColumnSet;
 
 use crate::coordinator::Shared;
-use crate::fence::{Fence, FenceKind, FencedRead, Outcome};
 use crate::snapshot::Snapshot;
+use crate::snapshot::arrival::Arrival;
+use crate::snapshot::fence_state::{Fence, FenceKind};
+use crate::snapshot::fenced_read::{FencedRead, Outcome};
 use crate::{Reader, Transaction, TxnError};
 
 /// Up to this many keys are read and shown to be fresh in one round trip, with a request for each.
 const MAX_NEWEST_KEYS: usize = 16;
-
-/// Whether a transaction at the default level has read only what was current when its client asked.
-#[derive(Default)]
-pub struct Freshness {
-    /// The [`Arrival`] that its latest timestamp or fence is known to follow, if any.
-    covered: Option<Arrival>,
-    /// Present once it is stale: the error that any write or lock will get.
-    staleness: Option<TxnError>,
-}
-
-/// How much input a client had sent by the start of a statement, in any unit. Two statements have the
-/// same only if the second was there before the first began.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Arrival(pub u64);
-
-impl Freshness {
-    /// For a transaction whose snapshot was requested after `arrival`.
-    pub fn since(covered: Option<Arrival>) -> Self {
-        let staleness = None;
-        Self { covered, staleness }
-    }
-}
 
 impl Transaction {
     /// Fails if it has made a stale read, and so must have no effect.

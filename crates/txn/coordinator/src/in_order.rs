@@ -7,7 +7,8 @@
 use base::Key;
 use protocol::{Change, Written};
 
-use crate::found::{Found, Terms};
+use crate::found::Found;
+use crate::transaction::parts::Terms;
 use crate::{Transaction, TxnError};
 
 impl Transaction {

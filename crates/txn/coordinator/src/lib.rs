@@ -15,6 +15,16 @@
 //! - Whatever a session commits while it has advisory locks was guarded by them without a break.
 //! - A read settles each prepared row that it meets with the oracle, and waits for no coordinator.
 //!
+//! The modules are in layers, and each imports only those before it:
+//!
+//! 1. plain data and queues, such as `write_set`, `waves` and `draws`;
+//! 2. `coordinator`, which a thread's transactions share;
+//! 3. `snapshot`, and then `reader` and `scan`;
+//! 4. `transaction`, with the parts of its state;
+//! 5. what is done with a transaction, such as `fence`, `refresh`, `savepoints`, `commit` and `blind`.
+//!
+//! The exception is `session_locks`: a transaction knows its session's locks, and each is held by a transaction.
+//!
 //! Nothing here is durable. This crate knows nothing of SQL or tables, and never retries anything.
 
 mod acks;
@@ -26,6 +36,7 @@ mod column_read_set;
 mod commit;
 mod commit_driver;
 mod commit_queue;
+mod confirm_locks;
 mod coordinator;
 mod cursor;
 mod draw_queue;
@@ -41,6 +52,7 @@ mod holds;
 mod in_doubt;
 mod in_order;
 mod inspect;
+mod isolation;
 mod load;
 mod local_locks;
 mod log_numbers;
@@ -55,36 +67,34 @@ mod refresh;
 mod retry_point;
 mod savepoints;
 mod scan;
+mod scan_terms;
 mod scatter;
 mod sequence;
 mod session_locks;
 mod shard_progress;
 mod snapshot;
 mod statement;
+mod statement_tracking;
 mod survey;
 mod traffic;
 mod transaction;
 mod txn;
 mod views;
 mod watches;
+mod waves;
+mod write_set;
 mod xid;
+mod xid_record;
 
-pub use blind::{
-    AddedRows, CommitBatch, MAX_REFUSALS_OUTSIDE_WAVES, Rank, Speculation, Timeouts, Upserts,
-    WriteSet, WriteSetCommit, WriteSetError,
-};
+pub use blind::{CommitBatch, Speculation};
 pub use cancel::CancelFlag;
 pub use change_log::{change_log_number, change_log_piece};
 pub use commit_queue::{CommitQueue, FirstCommitQueue};
 pub use coordinator::{Coordinator, Plans};
-pub use cursor::{Awaited, Opening};
 pub use draws::{Additions, Counter, Dating, Drawn, Share, Wants};
-pub use early::{EarlyRow, Unproven};
-pub use epochs::PlanInUse;
 pub use error::{Interruption, TxnError};
-pub use fence::{FenceKind, LockingReads};
+pub use fence::LockingReads;
 pub use found::Found;
-pub use freshness::Arrival;
 pub use load::Lot;
 pub use local_locks::{Attend, Attendance, Inquiry, LocalLocks, Users, serve_lock_directory};
 pub use oracle::{CatalogEpoch, Stamp};
@@ -96,12 +106,20 @@ pub use protocol::{
     disks_are_full, move_marker, pack_row, packed_rows,
 };
 pub use reader::Reader;
-pub use retry_point::RetryPoint;
-pub use scan::{Order, OwnWrites, Pages, Scan};
+pub use scan::Pages;
+pub use scan_terms::{Order, OwnWrites, Scan};
 pub use session_locks::{Holdings, SessionLocks};
 pub use snapshot::Isolation;
+pub use snapshot::arrival::Arrival;
+pub use snapshot::early_row::{EarlyRow, Unproven};
+pub use snapshot::fence_state::FenceKind;
+pub use snapshot::openings::{Awaited, Opening};
 pub use statement::Statement;
 pub use traffic::Traffic;
 pub use transaction::Transaction;
+pub use transaction::open_views::ReadView;
+pub use transaction::parts::{PlanInUse, RetryPoint};
 pub use txn::{Txn, TxnKind};
-pub use views::ReadView;
+pub use waves::crowds::MAX_REFUSALS_OUTSIDE_WAVES;
+pub use write_set::outcome::{Timeouts, WriteSetCommit, WriteSetError};
+pub use write_set::{AddedRows, Rank, Upserts, WriteSet};

@@ -5,10 +5,10 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use protocol::{Load, Refusal, Route, ToShard, packed_rows};
 
-use crate::found::Terms;
-use crate::marks::Marks;
-use crate::savepoints::Activity;
 use crate::scatter::across_splits;
+use crate::transaction::parts::Terms;
+use crate::transaction::promises::Marks;
+use crate::transaction::savepoint_stack::Activity;
 use crate::{Coordinator, Transaction, TxnError};
 
 /// [Packed](protocol::pack_row) rows, in the order of their keys.

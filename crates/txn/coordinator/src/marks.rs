@@ -6,50 +6,21 @@
 
 use std::time::Duration;
 
-use base::{ClusterVersion, Instant, Key, SlotRange};
-use oracle::Ticket;
+use base::{ClusterVersion, Key, SlotRange};
 use protocol::{Change, MAX_MARKED_ROWS, Mark, Progress};
 
 use crate::coordinator::Shared;
-use crate::transaction::Reach;
+use crate::transaction::parts::Reach;
+use crate::transaction::promises::{Marks, Promises};
 use crate::{Isolation, Transaction};
 
 /// An older ticket is given up, well before a shard would have it aborted to lift its marks.
 const TICKET_LIFE: Duration = Duration::from_secs(1);
 
-pub(crate) enum Marks {
-    /// It has sent no write, and its commit may be carried.
-    Unbegun,
-    Gathering(Box<Promises>),
-    /// It will commit in two phases.
-    Forgone,
-}
-
-pub(crate) struct Promises {
-    pub ticket: Ticket,
-    /// When it is given up.
-    expiry: Instant,
-    /// The slots of each route to which the ticket has been sent, and the last answer from there.
-    shares: Vec<(SlotRange, Option<(Progress, Mark)>)>,
-}
-
 impl Shared {
     /// Whether the next transaction should be carried. Each call draws on the oracle's budget.
     pub(crate) fn wants_marks(&self) -> bool {
         self.router.cluster_version() >= ClusterVersion::V8 && self.oracle.wants_rows()
-    }
-}
-
-impl Promises {
-    /// Whether some shard has said that others are queued for its rows.
-    pub fn is_awaited(&self) -> bool {
-        let mut answers = self.shares.iter().filter_map(|it| it.1.as_ref());
-        answers.any(|(_, mark)| mark.is_awaited)
-    }
-
-    /// Each range of slots that has been written, with its promise.
-    pub fn into_marks(self) -> impl Iterator<Item = (SlotRange, Mark)> {
-        (self.shares.into_iter()).filter_map(|(slots, answer)| Some((slots, answer?.1)))
     }
 }
 
@@ -103,29 +74,5 @@ impl Transaction {
         let is_whole = self.progress.iter().all(is_promised)
             && promises.shares.len() == self.progress.iter().count();
         (may_be_carried && is_whole).then_some(promises)
-    }
-}
-
-impl Marks {
-    /// Withdraws the promise of these slots, to which a write is about to go. Returns the ticket for that.
-    pub fn note_sent(&mut self, slots: SlotRange) -> Option<Ticket> {
-        let Self::Gathering(promises) = self else {
-            return None;
-        };
-        match promises.shares.iter_mut().find(|it| it.0 == slots) {
-            Some((_, answer)) => *answer = None,
-            None => promises.shares.push((slots, None)),
-        }
-        Some(promises.ticket)
-    }
-
-    /// A shard that has once declined to mark will not do so later.
-    fn note_answer(&mut self, slots: SlotRange, progress: Progress, mark: Option<Mark>) {
-        if let Self::Gathering(promises) = self {
-            match (promises.shares.iter_mut().find(|it| it.0 == slots)).zip(mark) {
-                Some(((_, answer), mark)) => *answer = Some((progress, mark)),
-                None => *self = Self::Forgone,
-            }
-        }
     }
 }

@@ -10,11 +10,13 @@
 use std::collections::VecDeque;
 
 use base::{Key, Timestamp};
-use protocol::{Aim, Change, Lock, Written, too_large};
+use protocol::{Change, Written, too_large};
 use smallvec::SmallVec;
 
-use crate::savepoints::Activity;
+use crate::scatter::piece_length;
 use crate::transaction::RowRead;
+use crate::transaction::fate::Fate;
+use crate::transaction::savepoint_stack::Activity;
 use crate::{Transaction, TxnError};
 
 /// The rows that one list of changes brings back may take as much as this many of the widest.
@@ -22,46 +24,6 @@ const MAX_ECHOED_ROWS: usize = 8;
 
 /// How often one list of changes may move the snapshot forward.
 const MAX_REFRESHES: usize = 64;
-
-/// What became of one change of a piece.
-pub(crate) enum Fate {
-    Made(Written),
-    /// The snapshot has no row for it to work on.
-    Unmatched((Key, Change)),
-    /// Its shard stopped before it.
-    Left((Key, Change)),
-    /// Its row is newer than the snapshot.
-    Stale((Key, Change)),
-    /// A shard has split, so it is to be scattered again before the piece is over.
-    Unanswered((Key, Change)),
-}
-
-impl Fate {
-    /// Pairs one shard's changes with its answers to the first of them.
-    pub fn of_share(changes: Vec<(Key, Change)>, written: Vec<Written>) -> Vec<Self> {
-        let mut written = written.into_iter();
-        let fate = |change: (Key, Change)| match written.next() {
-            Some(Written::Unmatched)
-                if matches!(
-                    change.1,
-                    Change::Mutate(..) | Change::Lock(Lock { aim: Aim::Row, .. })
-                ) =>
-            {
-                Self::Unmatched(change)
-            }
-            Some(Written::Stale) => Self::Stale(change),
-            Some(written) => Self::Made(written),
-            None => Self::Left(change),
-        };
-        changes.into_iter().map(fate).collect()
-    }
-
-    pub fn retry_if_unmatched(&mut self) {
-        if let Self::Unmatched(change) = self {
-            *self = Self::Stale(change.clone());
-        }
-    }
-}
 
 impl Transaction {
     pub(crate) async fn write_in_pieces(
@@ -157,17 +119,4 @@ impl Transaction {
         }
         Ok(())
     }
-}
-
-/// How many items of these sizes go in one request: up to the first that fills it.
-pub(crate) fn piece_length(sizes: impl Iterator<Item = usize>, piece_bytes: usize) -> usize {
-    let (mut length, mut bytes) = (0, 0);
-    for size in sizes {
-        if bytes >= piece_bytes {
-            base::rare!("txn: a request is cut into pieces");
-            break;
-        }
-        (length, bytes) = (length + 1, bytes + size);
-    }
-    length
 }

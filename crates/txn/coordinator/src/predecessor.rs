@@ -6,9 +6,10 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{SharedCell, TxnId};
+use base::SharedCell;
 use tokio::sync::oneshot;
 
+use crate::transaction::parts::Inheritance;
 use crate::{Coordinator, Transaction, TxnError};
 
 /// How long a retry has to ask for its snapshot, and then again to take over the locks.
@@ -16,13 +17,6 @@ const LIFE: Duration = Duration::from_millis(250);
 
 /// A failed run whose retry has yet to begin. Dropping it releases its locks.
 pub struct Predecessor(Rc<SharedCell<Transaction>>);
-
-/// A retry's claim on its predecessor's locks, which are released when every clone has been dropped.
-#[derive(Clone)]
-pub(crate) struct Inheritance {
-    pub from: TxnId,
-    _line: Rc<oneshot::Sender<()>>,
-}
 
 impl From<Transaction> for Predecessor {
     fn from(failed: Transaction) -> Self {

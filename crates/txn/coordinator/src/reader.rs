@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use base::{Key, KeySpan, ShardId, Slot, SlotRange, TableId, Timestamp, TxnId};
+use base::{Key, ShardId, Slot, SlotRange, TableId, Timestamp, TxnId};
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use protocol::{Caller, Found, Read, Refusal, Route, ToShard};
@@ -10,22 +10,17 @@ use smallvec::SmallVec;
 use types::ColumnSet;
 
 use crate::coordinator::Shared;
-use crate::fence::FencedRead;
 use crate::in_doubt::{Verdicts, rereading};
-use crate::pieces::piece_length;
 use crate::read_set::ReadSet;
-use crate::scatter::{across_splits, in_order, scatter};
+use crate::scatter::{across_splits, in_order, piece_length, scatter};
 use crate::shard_progress::ShardProgress;
 use crate::snapshot::Snapshot;
+use crate::snapshot::fenced_read::FencedRead;
 use crate::traffic::Meter;
-use crate::{OwnWrites, Pages, Scan, TxnError};
+use crate::{OwnWrites, TxnError};
 
 /// The most keys in one read, so that the reply stays well within a frame.
 const MAX_READ_KEYS: usize = 1024;
-/// What a gradual scan allows for each row of its first page, and for that page at least.
-const ROW_BYTES: usize = 256;
-const LEAST_PAGE_BYTES: usize = 2048;
-const FEW_ROWS: usize = 32;
 
 /// It shows what its transaction had written when it was made. It may show later writes too, unless
 /// a [view](crate::Transaction::keep_view) is kept for it.
@@ -190,23 +185,6 @@ impl Reader {
             true => OwnWrites::Seen,
             false => OwnWrites::Ignored,
         }
-    }
-
-    pub fn scan(&self, scan: Scan) -> Pages {
-        Pages::new(self, scan, None, usize::MAX)
-    }
-
-    /// Reads only these parts of the scan's span, which are in order and apart, with one request to each shard.
-    pub fn scan_pieces(&self, scan: Scan, pieces: Rc<[(Slot, KeySpan)]>) -> Pages {
-        Pages::new(self, scan, Some(pieces), usize::MAX)
-    }
-
-    /// For a reader that may want only about `rows`. Pages start small and grow, and until they are
-    /// large none is read ahead.
-    pub fn scan_gradually(&self, scan: Scan, rows: usize) -> Pages {
-        // A few rows may all be at one shard, but many are spread evenly.
-        let share = (rows / self.shards(scan.slot).len()).max(rows.min(FEW_ROWS));
-        Pages::new(self, scan, None, (share * ROW_BYTES).max(LEAST_PAGE_BYTES))
     }
 
     /// The shards that hold this slot, or all of them.

@@ -13,100 +13,21 @@ use std::rc::Rc;
 
 use base::{Key, KeySpan, SharedCell, SlotRange, TableId, Timestamp};
 use futures_util::future::{try_join_all, try_join3};
-use oracle::{CatalogEpoch, Stamp};
+use oracle::Stamp;
 use protocol::{Change, OnConflict, Reads, WriteBasis};
 use types::ColumnSet;
 use types::sequence::Run;
 
-use crate::cursor::Openings;
-use crate::fence::{Fence, Sights};
-use crate::read_set::{ReadSet, add_table_tombstones};
+use crate::read_set::add_table_tombstones;
 use crate::snapshot::Snapshot;
-use crate::transaction::Reach;
+use crate::snapshot::read_tracker::{ReadTracker, ReadUnderWay};
+use crate::transaction::parts::Reach;
 use crate::{Coordinator, Counter, Reader, Transaction, TxnError};
-
-/// What a transaction above READ COMMITTED shares with all of its readers.
-#[derive(Default)]
-pub struct ReadTracker {
-    pub read_set: ReadSet,
-    /// The snapshot, if it has been refreshed.
-    pub moved_to: Option<Timestamp>,
-    /// The epoch of the last fence to which a read has moved it.
-    pub moved_into: CatalogEpoch,
-    /// Whether it may not move, as when the client knows it and so may read at it in some other way.
-    pub is_fixed: bool,
-    /// The last numbers that it has drawn from each sequence.
-    draws: Vec<(Counter, Run)>,
-    pub reads: ReadCounts,
-    pub openings: Openings,
-    /// Present at the default level.
-    pub sights: Option<Sights>,
-}
-
-#[derive(Clone, Copy, Default)]
-pub struct ReadCounts {
-    pub begun: u64,
-    pub under_way: usize,
-}
-
-impl ReadCounts {
-    fn begin(self) -> Self {
-        Self {
-            begun: self.begun + 1,
-            under_way: self.under_way + 1,
-        }
-    }
-
-    fn end(self) -> Self {
-        Self {
-            under_way: self.under_way - 1,
-            ..self
-        }
-    }
-}
-
-impl ReadTracker {
-    /// All that must be unchanged for the snapshot to move.
-    pub fn to_reads(&self, snapshot: Timestamp) -> Vec<Reads> {
-        let by_column = self
-            .sights
-            .iter()
-            .flat_map(|it| it.read_set.to_reads(snapshot));
-        by_column
-            .chain(self.read_set.clone().into_reads(snapshot))
-            .chain(self.openings.to_reads(snapshot))
-            .collect()
-    }
-
-    /// If so, a newer row at `key` is taken for a conflict without a try at moving the snapshot.
-    pub fn has_read_what_is_changed_by(&self, key: &Key, change: &Change) -> bool {
-        self.read_set.covers(key)
-            || (self.sights.as_ref()).is_some_and(|it| it.has_read_what_is_changed_by(key, change))
-    }
-}
-
-/// Keeps the snapshot where it is, or at the read's fence, for as long as one read or scan is using it.
-pub struct ReadUnderWay(Rc<SharedCell<ReadTracker>>, Option<Rc<Fence>>);
-
-impl ReadUnderWay {
-    fn count(&self, count: fn(ReadCounts) -> ReadCounts) {
-        let reads = &mut self.0.borrow_mut().reads;
-        *reads = count(*reads);
-        self.1.iter().for_each(|fence| fence.count_read(count));
-    }
-}
-
-impl Drop for ReadUnderWay {
-    fn drop(&mut self) {
-        self.count(ReadCounts::end);
-    }
-}
 
 impl Snapshot {
     pub fn begin_read(&self) -> Option<ReadUnderWay> {
-        let read = ReadUnderWay(self.read_tracker.clone()?, self.fence.clone());
-        read.count(ReadCounts::begin);
-        Some(read)
+        let read_tracker = self.read_tracker.clone()?;
+        Some(ReadUnderWay::begin(read_tracker, self.fence.clone()))
     }
 }
 

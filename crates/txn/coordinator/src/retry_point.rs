@@ -13,17 +13,10 @@ use protocol::OnConflict;
 use crate::Transaction;
 use crate::column_read_set::ColumnReadSet;
 use crate::read_set::ReadSet;
-use crate::transaction::Reach;
+use crate::transaction::parts::{Reach, RetryPoint};
 
 /// The earlier reads are copied for each statement, so a transaction with more than this has no retries.
 const MAX_READ_BYTES: usize = 16 << 10;
-
-/// What a transaction had read when its running statement began.
-pub struct RetryPoint {
-    read_set: ReadSet,
-    by_column: ColumnReadSet,
-    savepoints: usize,
-}
 
 impl Transaction {
     /// For a statement that is about to run. `None` if its snapshot could not move, or if the whole

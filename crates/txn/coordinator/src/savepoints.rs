@@ -4,86 +4,15 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{SharedCell, SlotRange};
+use base::SlotRange;
 use futures_util::future::try_join_all;
-use protocol::{self, Refusal, Rewind, Route, Savepoint, ToShard};
+use protocol::{Refusal, Rewind, Route, Savepoint, ToShard};
 
-use crate::change_log::LogPosition;
-use crate::read_set::ReadSet;
 use crate::scatter::across_splits;
-use crate::transaction::Reach;
+use crate::transaction::savepoint_stack::{Activity, Level};
 use crate::{Interruption, Transaction, TxnError};
 
 const RELEASE_TIMEOUT: Duration = Duration::from_millis(100);
-
-#[derive(Default)]
-pub struct Savepoints {
-    last_set: Savepoint,
-    /// Outermost first.
-    levels: Vec<Level>,
-    pub activity: Activity,
-    /// A rollback that is running, or has been dropped. The next one repeats it first.
-    unfinished: Option<(Vec<SlotRange>, Savepoint)>,
-}
-
-/// Whether the transaction knows how far it has got at each shard.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Activity {
-    #[default]
-    Settled,
-    /// A write is running, or has failed or been dropped. Only a rollback can follow.
-    Writing,
-    /// The same of a rollback. Nothing can follow one that has failed.
-    Rewinding,
-}
-
-struct Level {
-    savepoint: Savepoint,
-    /// Where it has written since, but for what later levels account for.
-    touched: Vec<SlotRange>,
-    has_changed_rows: bool,
-    reach: Reach,
-    log: LogPosition,
-    has_row_locks: bool,
-    /// The rows that it has read and kept locked since. A rollback leaves them merely read.
-    guarded_reads: Rc<SharedCell<ReadSet>>,
-}
-
-impl Savepoints {
-    pub fn in_force(&self) -> Option<protocol::Savepoints> {
-        Some(protocol::Savepoints {
-            outermost: self.levels.first()?.savepoint,
-            innermost: self.levels.last()?.savepoint,
-        })
-    }
-
-    pub fn touch(&mut self, ranges: impl Iterator<Item = SlotRange>) {
-        if let Some(Level { touched, .. }) = self.levels.last_mut() {
-            touched.extend(ranges);
-            touched.sort_unstable_by_key(|it| (it.first, it.last));
-            touched.dedup();
-        }
-    }
-
-    /// Where to note a row that is read and kept locked, if a rollback could release it.
-    pub fn guarded_reads(&self) -> Option<&Rc<SharedCell<ReadSet>>> {
-        Some(&self.levels.last()?.guarded_reads)
-    }
-
-    /// Outermost first.
-    pub(crate) fn log_positions(&mut self) -> impl DoubleEndedIterator<Item = &mut LogPosition> {
-        self.levels.iter_mut().map(|it| &mut it.log)
-    }
-
-    fn keep(&mut self, count: usize) {
-        let released = self.levels.split_off(count);
-        self.touch(released.iter().flat_map(|it| &it.touched).copied());
-        if let Some(guarded_reads) = self.guarded_reads() {
-            let mut read_set = guarded_reads.borrow_mut();
-            (released.iter()).for_each(|level| read_set.absorb(level.guarded_reads.take()));
-        }
-    }
-}
 
 impl Transaction {
     /// How many are in force.

@@ -7,8 +7,7 @@ use std::collections::BTreeMap;
 
 use base::{Slot, SlotRange};
 use futures_util::future::try_join_all;
-use protocol::Router;
-use protocol::{Refusal, Route, ToShard, Verb};
+use protocol::{Refusal, Route, Router, ToShard, Verb};
 use smallvec::SmallVec;
 
 /// One for each shard that a request goes to. Most go to one, and then this allocates nothing.
@@ -95,4 +94,17 @@ pub async fn tell_all<V: Verb + Clone>(
         try_join_all(router.routes(slots).map(tell))
     }))
     .await
+}
+
+/// How many items of these sizes go in one request: up to the first that fills it.
+pub(crate) fn piece_length(sizes: impl Iterator<Item = usize>, piece_bytes: usize) -> usize {
+    let (mut length, mut bytes) = (0, 0);
+    for size in sizes {
+        if bytes >= piece_bytes {
+            base::rare!("txn: a request is cut into pieces");
+            break;
+        }
+        (length, bytes) = (length + 1, bytes + size);
+    }
+    length
 }

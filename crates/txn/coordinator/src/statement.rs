@@ -27,9 +27,9 @@ use base::{HashMap, Instant, Key, SharedCell, SlotRange, Timestamp, TxnId};
 use futures_util::future::try_join_all;
 use protocol::{Aim, Change, IfHeld, Mode, PRECEDENCE_LIFE, Precede, Search, ToShard, Written};
 
+use crate::TxnError;
 use crate::coordinator::Shared;
 use crate::scatter::across_splits;
-use crate::{Transaction, TxnError};
 
 /// The most that a statement lists of the rows that it has locked.
 const MAX_SPARE_BYTES: usize = 64 << 10;
@@ -46,7 +46,7 @@ const POST_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Dropping it withdraws its precedence.
 pub struct Statement {
-    shared: Rc<Shared>,
+    pub(crate) shared: Rc<Shared>,
     txn: TxnId,
     /// Its first snapshot.
     began: Timestamp,
@@ -140,28 +140,21 @@ impl Asked {
     }
 }
 
-impl Transaction {
-    /// Its writes are the statement's, for as long as that is kept.
-    pub fn track_statement(&mut self) -> Rc<Statement> {
-        let statement = Rc::new(Statement {
-            shared: self.shared.clone(),
-            txn: self.id,
-            began: self.snapshot(),
+impl Statement {
+    /// Begins its first run, at the snapshot `began`.
+    pub(crate) fn new(shared: &Rc<Shared>, txn: TxnId, began: Timestamp) -> Self {
+        let statement = Self {
+            shared: shared.clone(),
+            txn,
+            began,
             run: SharedCell::default(),
             history: SharedCell::default(),
             precedence: SharedCell::default(),
-        });
-        statement.run.borrow_mut().started = self.shared.host.now();
-        self.statement = Rc::downgrade(&statement);
+        };
+        statement.run.borrow_mut().started = shared.host.now();
         statement
     }
 
-    pub fn statement(&self) -> Option<Rc<Statement>> {
-        self.statement.upgrade()
-    }
-}
-
-impl Statement {
     /// Whether its runs go by their snapshots even for the keys that they name.
     pub fn keeps_to_snapshot(&self) -> bool {
         self.history.borrow().keeps_to_snapshot
@@ -483,36 +476,6 @@ impl Drop for Statement {
     fn drop(&mut self) {
         if let Some(withdrawal) = self.withdraw() {
             self.shared.host.spawn(withdrawal);
-        }
-    }
-}
-
-/// What [`Transaction::suspend_statement`] has set aside.
-pub struct Suspended {
-    statement: Weak<Statement>,
-    /// The snapshots of its peeks, outermost first.
-    peeks: Vec<crate::snapshot::Snapshot>,
-}
-
-impl Transaction {
-    /// Makes room for statements inside the running one. They are tracked apart from it, and read
-    /// at the transaction's own snapshot even if it is in the middle of a peek.
-    pub fn suspend_statement(&mut self) -> Suspended {
-        let mut peeks = mem::take(&mut self.set_aside);
-        if let Some(own) = peeks.first_mut() {
-            mem::swap(own, &mut self.snapshot);
-            peeks.rotate_left(1);
-        }
-        Suspended {
-            statement: mem::take(&mut self.statement),
-            peeks,
-        }
-    }
-
-    pub fn resume_statement(&mut self, Suspended { statement, peeks }: Suspended) {
-        self.statement = statement;
-        for peek in peeks {
-            self.set_aside.push(mem::replace(&mut self.snapshot, peek));
         }
     }
 }

@@ -1,5 +1,11 @@
 //! A running transaction: its snapshot, and how far it has got at each shard.
 
+pub(crate) mod fate;
+pub(crate) mod open_views;
+pub(crate) mod parts;
+pub(crate) mod promises;
+pub(crate) mod savepoint_stack;
+
 use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::slice::from_ref;
@@ -15,38 +21,28 @@ use protocol::{
     Aim, Caller, Change, Finish, KeepAlive, Mark, MarkedWrite, OnConflict, Principals, Refusal,
     Route, ToShard, Verb, Write, WriteBasis, Written, Wrote,
 };
-
 use smallvec::SmallVec;
 use types::{ColumnSet, SqlError, SqlState};
 
+use self::fate::Fate;
+use self::open_views::OpenViews;
+use self::parts::{Inheritance, Reach, RetryPoint, Terms};
+use self::promises::Marks;
+use self::savepoint_stack::{Activity, Savepoints};
 use crate::change_log::ChangeLog;
 use crate::commit_driver::tell_shards;
 use crate::coordinator::Shared;
-use crate::found::Terms;
-use crate::marks::Marks;
-use crate::pieces::Fate;
-use crate::predecessor::Inheritance;
-use crate::retry_point::RetryPoint;
-use crate::savepoints::{Activity, Savepoints};
 use crate::scatter::{Shares, in_order, scatter};
 use crate::session_locks::Company;
 use crate::shard_progress::ShardProgress;
 use crate::snapshot::Snapshot;
 use crate::traffic::{Meter, Traffic};
-use crate::views::OpenViews;
 use crate::{Interruption, Isolation, OwnWrites, Pages, Reader, Scan, Statement, TxnError};
 
 /// A shard logs a span of keys for each table in which a large transaction has rows or locks.
 const MAX_WRITTEN_TABLES: usize = 16_384;
 /// A larger write gains little by running early, and would lose much by running twice.
 const MAX_EARLY_CHANGES: usize = 64;
-
-/// What a transaction changed, which decides whether its commit starts an epoch.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Reach {
-    Rows,
-    Catalog,
-}
 
 /// Dropping a transaction, even in the middle of a call, rolls it back. After an error it can only be
 /// dropped, or [rolled back to a savepoint](Self::roll_back_to).
@@ -114,7 +110,7 @@ pub struct Transaction {
     /// The transaction of which this is a retry.
     pub(crate) predecessor: Option<Inheritance>,
     /// The id that SQL shows for it, if it has asked for one.
-    pub(crate) xid: std::cell::OnceCell<Box<crate::xid::Xid>>,
+    pub(crate) xid: std::cell::OnceCell<Box<crate::xid_record::Xid>>,
 }
 
 impl Transaction {

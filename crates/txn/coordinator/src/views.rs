@@ -4,53 +4,10 @@
 //! Each later write says which such counts are still wanted, and the shard keeps what it overwrites.
 //! So opening and closing a view sends nothing.
 
-use std::rc::{Rc, Weak};
+use base::TableId;
 
-use base::{SlotRange, TableId};
-use protocol::ReadViews;
-
-use crate::shard_progress::ShardProgress;
+use crate::transaction::open_views::ReadView;
 use crate::{OwnWrites, Reader, Transaction};
-
-/// Dropping its last clone closes the view. It must be dropped by any rollback to a savepoint set before it.
-#[derive(Clone)]
-pub struct ReadView {
-    _open: Rc<View>,
-}
-
-struct View {
-    progress: ShardProgress,
-    tables: Vec<TableId>,
-}
-
-#[derive(Default)]
-pub struct OpenViews(Vec<Weak<View>>);
-
-impl OpenViews {
-    /// Those that can see anything of the transaction's in `slots`.
-    pub fn at(&self, slots: SlotRange) -> Option<Box<ReadViews>> {
-        let mut all: Option<Box<ReadViews>> = None;
-        for view in self.0.iter().filter_map(Weak::upgrade) {
-            let Some(writes) = view.progress.get(slots).map(|it| it.writes) else {
-                continue;
-            };
-            let all = all.get_or_insert_with(|| {
-                Box::new(ReadViews {
-                    oldest: writes,
-                    newest: writes,
-                    tables: Vec::new(),
-                })
-            });
-            (all.oldest, all.newest) = (all.oldest.min(writes), all.newest.max(writes));
-            for table in &view.tables {
-                if !all.tables.contains(table) {
-                    all.tables.push(*table);
-                }
-            }
-        }
-        all
-    }
-}
 
 impl Transaction {
     /// As [`keep_view`](Self::keep_view), for every table.
@@ -66,10 +23,6 @@ impl Transaction {
         if tables.is_empty() {
             return None;
         }
-        let progress = reader.progress.clone();
-        let view = Rc::new(View { progress, tables });
-        self.views.0.retain(|it| it.strong_count() > 0);
-        self.views.0.push(Rc::downgrade(&view));
-        Some(ReadView { _open: view })
+        Some(self.views.open(reader.progress.clone(), tables))
     }
 }

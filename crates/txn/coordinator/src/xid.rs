@@ -17,18 +17,18 @@
 //! 3. **A transaction commits only by deleting its row.** So anybody may delete a row that seems
 //!    abandoned. At worst that fails a transaction, and its id has then truly ended.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::ops::Bound::Included;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::{Key, TableId, Timestamp};
-use bytes::Bytes;
+use base::{TableId, Timestamp};
 use futures_lite::future::or;
-use protocol::{Aim, Change, IfHeld, Lock, Mode, Written};
+use protocol::{Change, IfHeld, Written};
 use tokio::sync::oneshot;
-use types::{Direction, Expr, Output, Padding, Selected, Selection, Value, XidSnapshot, key, row};
+use types::{Direction, Expr, Output, Padding, Selected, Selection, Value, XidSnapshot, key};
 
+use crate::xid_record::{PREFIX, Record, Xid, integer};
 use crate::{Coordinator, Interruption, Order, OwnWrites, Reader, Scan, Transaction, TxnError};
 
 /// The least by which an id is ahead of its registration's start. It doubles each time that is too little.
@@ -38,81 +38,6 @@ const MAX_REGISTRATIONS: u32 = 10;
 const KEEP_EVERY: Duration = Duration::from_secs(1);
 /// An older id is removed, unless that lock is held.
 const ABANDONED_AFTER: Duration = Duration::from_secs(5);
-/// Begins every key, which puts them all in one slot. So a snapshot asks one shard.
-const PREFIX: &str = "xid";
-
-/// What one thread remembers.
-#[derive(Default)]
-pub struct Xids {
-    /// How long its registrations have lately taken.
-    usual_time: Cell<Duration>,
-    /// The latest snapshot that it has looked at, and the ids that were open then, in order.
-    latest: RefCell<(Timestamp, Vec<Record>)>,
-    is_reaping: Cell<bool>,
-}
-
-/// The row of one registration.
-#[derive(Clone, Copy)]
-struct Record {
-    xid: Timestamp,
-    /// The start of its side transaction. Two registrations may try for one id.
-    tag: Timestamp,
-}
-
-/// A transaction's id. Dropping this removes its row, unless its commit has.
-pub struct Xid {
-    value: Timestamp,
-    /// `None` below cluster version 8.
-    record: Option<Record>,
-    /// Is sent a word once the row has gone.
-    keeper: Cell<Option<oneshot::Sender<()>>>,
-}
-
-fn integer(timestamp: Timestamp) -> Value {
-    timestamp.0.cast_signed().into()
-}
-
-impl Record {
-    fn key(self) -> Key {
-        key::encode(
-            TableId::TRANSACTION_IDS,
-            &[PREFIX.into(), integer(self.xid)],
-        )
-    }
-
-    fn row(self) -> Bytes {
-        row::encode(&[integer(self.xid), integer(self.tag)])
-    }
-
-    fn of(row: &[Value]) -> Option<Self> {
-        let timestamp =
-            |place: usize| Some(Timestamp(row.get(place)?.as_integer()?.cast_unsigned()));
-        Some(Self {
-            xid: timestamp(0)?,
-            tag: timestamp(1)?,
-        })
-    }
-
-    fn removal(self) -> Vec<(Key, Change)> {
-        vec![(self.key(), Change::Remove(self.row()))]
-    }
-
-    /// On a key that has no row, since the owner's commit must not wait for it.
-    fn sign_of_life(self, if_held: IfHeld) -> Vec<(Key, Change)> {
-        let key = key::encode(
-            TableId::TRANSACTION_IDS,
-            &[PREFIX.into(), integer(self.xid), integer(self.tag)],
-        );
-        let (mode, aim) = (Mode::Update, Aim::Key);
-        vec![(key, Change::Lock(Lock { mode, aim, if_held }))]
-    }
-}
-
-impl Xid {
-    pub(crate) fn note_removed(&self) {
-        let _unless_the_thread_is_ending = self.keeper.take().map(|keeper| keeper.send(()));
-    }
-}
 
 impl Transaction {
     /// Its id, which it is given at the first call. That lasts through any rollback to a savepoint.

@@ -14,7 +14,7 @@ use oracle::CatalogEpoch;
 use protocol::{Backdated, Change};
 use types::Echo;
 
-use super::write_set::{WriteSet, is_row_lock, takes_a_turn};
+use crate::write_set::{WriteSet, is_row_lock, takes_a_turn};
 
 const MAX_CHANGES: usize = 1024;
 

@@ -5,7 +5,8 @@
 
 use protocol::Refusal;
 
-use super::{WriteSet, WriteSetError};
+use crate::write_set::WriteSet;
+use crate::write_set::outcome::WriteSetError;
 
 pub enum Fallback {
     /// It is [run in order](super::in_order), and so waits for its locks and reports its first error.
@@ -18,7 +19,7 @@ pub fn choose(write_set: &WriteSet, refusal: &Refusal) -> Fallback {
     Fallback::Return(match refusal {
         // Only a snapshot can vouch that a row is missing, so it takes the plain route.
         Refusal::Unmatched => WriteSetError::Mispredicted,
-        // It draws again. Once that is common at its row, it does so in a [wave](super::waves).
+        // It draws again. Once that is common at its row, it does so in a [wave](crate::waves).
         Refusal::Busy if write_set.is_backdated() => WriteSetError::Overtaken,
         // Its numbers would be stale once it had waited.
         _ if write_set.is_backdated() => WriteSetError::NeedsSnapshot,

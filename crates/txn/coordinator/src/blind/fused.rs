@@ -25,14 +25,14 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use super::fallback::{self, Fallback};
-use super::job::Queued;
-use super::outcome::{WriteSetCommit, WriteSetError, refuse_new_schema};
 use super::pending_commit::{Call, PendingCommit, Promised, Share};
 use super::proxies::Proxies;
 use crate::Coordinator;
 use crate::commit_driver::{CommitOwner, ask_to_commit, drive, prepare};
 use crate::coordinator::Shared;
 use crate::gathering::Gathering;
+use crate::write_set::job::Queued;
+use crate::write_set::outcome::{WriteSetCommit, WriteSetError, refuse_new_schema};
 
 /// How long one may take to prepare. No timeout interrupts its decision, and shards forget its name.
 const TIMEOUT: Duration = Duration::from_secs(1);

@@ -9,10 +9,10 @@ use base::waiting::observed_by;
 use futures_lite::future::or;
 use protocol::{WriteBasis, Written};
 
-use super::job::{Job, Queued};
-use super::outcome::{WriteSetCommit, WriteSetError, refuse_new_schema};
-use super::write_set::{WriteSet, echo_in};
-use crate::marks::Marks;
+use crate::transaction::promises::Marks;
+use crate::write_set::job::{Job, Queued};
+use crate::write_set::outcome::{WriteSetCommit, WriteSetError, refuse_new_schema};
+use crate::write_set::{WriteSet, echo_in};
 use crate::{CancelFlag, Coordinator, Transaction, TxnError};
 
 /// No statement's timer runs here. So one that has a timeout soon goes on to wait as an ordinary transaction.

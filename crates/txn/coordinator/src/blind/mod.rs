@@ -1,6 +1,6 @@
 //! Commits a *blind* transaction, which arrives whole and reads nothing, without a snapshot.
 //!
-//! Its changes are first gathered in a [`write_set`], by its statements' templates or by [`speculation`].
+//! Its changes are first gathered in a [write set](crate::write_set), by its statements' templates or by [`speculation`].
 //! Nothing is sent meanwhile, and each change is answered as if it had succeeded. A row that a change
 //! should send back is not known until the commit.
 //!
@@ -17,26 +17,15 @@
 //! be committed in order, since its numbers would be stale once it had waited.
 
 mod batch;
-mod crowds;
 mod fallback;
 mod fused;
 mod in_order;
-pub(crate) mod job;
-mod outcome;
 mod pending_commit;
 mod proxies;
 mod speculation;
 mod timeline;
 mod wave_leader;
-mod wave_queue;
-mod waves;
-mod write_set;
 
 pub use self::batch::CommitBatch;
-pub use self::crowds::MAX_REFUSALS_OUTSIDE_WAVES;
-pub(crate) use self::crowds::SharedCrowds;
 pub(crate) use self::fused::PendingCommits;
-pub use self::outcome::{Timeouts, WriteSetCommit, WriteSetError};
 pub use self::speculation::Speculation;
-pub(crate) use self::waves::Waves;
-pub use self::write_set::{AddedRows, Rank, Upserts, WriteSet};

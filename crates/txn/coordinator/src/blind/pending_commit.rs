@@ -12,13 +12,12 @@ use rpc::Link;
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
-use super::Rank;
-use super::job::Queued;
 use super::proxies::{Delegated, Proxies};
 use super::timeline::Timeline;
-use super::write_set::echo_in;
 use crate::commit_driver::{KEEP_ALIVE_TIMEOUT, tell_shards};
 use crate::coordinator::Shared;
+use crate::write_set::job::Queued;
+use crate::write_set::{Rank, echo_in};
 
 /// Most end sooner, and so are never named in a keep-alive. A shard waits many times as long for one.
 const KEEP_ALIVE_AFTER: Duration = Duration::from_millis(100);

@@ -18,9 +18,9 @@ use oracle::SPARE_LIFE;
 use protocol::{Backdated, Change, Fused};
 use smallvec::SmallVec;
 
-use super::WriteSet;
 use crate::commit_driver::{drive, tell_shards};
 use crate::coordinator::Shared;
+use crate::write_set::WriteSet;
 
 /// For how long a proxy takes new children, and for how long a parent's uses are counted.
 const LIFE: Duration = Duration::from_millis(100);

@@ -1,6 +1,6 @@
 //! What statements are run in, in place of a transaction, when their changes are only to be gathered.
 
-use super::WriteSet;
+use crate::write_set::WriteSet;
 
 /// It has no timestamp and no way to reach a shard, so it cannot read. Whatever would need either must
 /// ask its [`Txn`](crate::Txn) for a live transaction, and is refused.

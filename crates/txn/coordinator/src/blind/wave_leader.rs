@@ -1,4 +1,4 @@
-//! Leads [waves](super::waves): has a proxy lock the rows that the [queue](super::wave_queue) names, draw for the
+//! Leads [waves](crate::waves): has a proxy lock the rows that the [queue](crate::waves::queue) names, draw for the
 //! members, and lend them its promise.
 
 use std::time::Duration;
@@ -10,12 +10,12 @@ use oracle::Stamp;
 use protocol::{Aim, Change, IfHeld, Lock, Mode, WriteBasis, Written};
 use tokio::sync::oneshot;
 
-use super::wave_queue::Waiter;
-use super::waves::{CROSSINGS, Member};
 use crate::commit::Committing;
 use crate::commit_driver::drive;
 use crate::draws::Job;
-use crate::marks::Marks;
+use crate::transaction::promises::Marks;
+use crate::waves::queue::Waiter;
+use crate::waves::{CROSSINGS, Member};
 use crate::{Coordinator, Transaction};
 
 /// How long a proxy waits for its first locks. It must outlast a queue of ordinary transactions, since its

@@ -12,16 +12,15 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use protocol::{self, Page, PageEnd, Refusal, ToShard};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
-use types::{ColumnSet, Selected, SortKey, SqlError, row};
+use types::{ColumnSet, Selected, SortKey, SqlError, Value, row};
 
 use super::compact::Compacted;
 use super::sender::Sender;
-use super::size_bytes;
 use crate::coordinator::Shared;
-use crate::fence::{FencedRead, Outcome, outcome_of};
 use crate::in_doubt::{Verdicts, rereading};
 use crate::read_set::ReadSet;
 use crate::snapshot::Snapshot;
+use crate::snapshot::fenced_read::{FencedRead, Outcome, outcome_of};
 use crate::traffic::Meter;
 use crate::{Reader, TxnError};
 
@@ -412,4 +411,8 @@ async fn settle(
     };
     (shared.host.contain(feeding).await).map_err(SqlError::from)??;
     Ok(selector.finish())
+}
+
+pub(crate) fn size_bytes(rows: &[Vec<Value>]) -> usize {
+    rows.iter().map(|values| row::held_bytes(values)).sum()
 }

@@ -8,45 +8,23 @@ mod sender;
 mod sorted;
 mod stretches;
 
-use std::sync::Arc;
+use std::rc::Rc;
 
 use base::{Direction, KeySpan, Slot, SlotRange};
 use protocol::{self, PackedSelection, Route, ToShard};
-use types::{Selected, Selection, Value, row};
+use types::Selected;
 
 use self::fetch::{Fetches, Pieces, Request, is_small};
 use self::sender::Sender;
 use self::sorted::Merge;
-use crate::refresh::ReadUnderWay;
+use crate::scan_terms::{Order, Scan};
+use crate::snapshot::read_tracker::ReadUnderWay;
 use crate::{Reader, TxnError};
 
-pub struct Scan {
-    pub span: KeySpan,
-    /// The slot of every key in the span, if they have but one.
-    pub slot: Option<Slot>,
-    /// Which way through the span each shard goes.
-    pub direction: Direction,
-    pub selection: Arc<Selection>,
-    pub parameters: Arc<[Value]>,
-    pub order: Order,
-    pub own_writes: OwnWrites,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Order {
-    /// As the pages arrive.
-    Any,
-    /// That of the selection's rows, which must also be the order in which their keys are met.
-    Sorted,
-}
-
-/// Whether a scan shows what its own transaction has written.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum OwnWrites {
-    /// All so far, and perhaps what it writes while the scan goes on.
-    Seen,
-    Ignored,
-}
+/// What a gradual scan allows for each row of its first page, and for that page at least.
+const ROW_BYTES: usize = 256;
+const LEAST_PAGE_BYTES: usize = 2048;
+const FEW_ROWS: usize = 32;
 
 /// What the selection made of each page. With a limit, the pages hold more than the answer, which
 /// the caller cuts.
@@ -167,6 +145,21 @@ impl Pages {
     }
 }
 
-fn size_bytes(rows: &[Vec<Value>]) -> usize {
-    rows.iter().map(|values| row::held_bytes(values)).sum()
+impl Reader {
+    pub fn scan(&self, scan: Scan) -> Pages {
+        Pages::new(self, scan, None, usize::MAX)
+    }
+
+    /// Reads only these parts of the scan's span, which are in order and apart, with one request to each shard.
+    pub fn scan_pieces(&self, scan: Scan, pieces: Rc<[(Slot, KeySpan)]>) -> Pages {
+        Pages::new(self, scan, Some(pieces), usize::MAX)
+    }
+
+    /// For a reader that may want only about `rows`. Pages start small and grow, and until they are
+    /// large none is read ahead.
+    pub fn scan_gradually(&self, scan: Scan, rows: usize) -> Pages {
+        // A few rows may all be at one shard, but many are spread evenly.
+        let share = (rows / self.shards(scan.slot).len()).max(rows.min(FEW_ROWS));
+        Pages::new(self, scan, None, (share * ROW_BYTES).max(LEAST_PAGE_BYTES))
+    }
 }

@@ -14,9 +14,9 @@ use protocol::{PackedSelection, Page, Refusal, ScanNewest, ToShard, Verb};
 use tokio::sync::OnceCell;
 use types::{Selection, Selector, SqlError, Value};
 
-use super::Scan;
 use super::fetch::Request;
 use crate::coordinator::Shared;
+use crate::scan_terms::Scan;
 
 pub struct Sender {
     selection: Arc<Selection>,

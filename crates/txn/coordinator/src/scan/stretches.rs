@@ -11,7 +11,7 @@
 use base::{Direction, KeySpan, TableId};
 use types::{Aggregate, Output};
 
-use super::Scan;
+use crate::scan_terms::Scan;
 
 const PAGES_IN_A_STRETCH: u128 = 3;
 /// A scan is cut only while it has fewer pages than this on their way.

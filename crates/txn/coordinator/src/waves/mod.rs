@@ -1,7 +1,7 @@
 //! Lets numbered transactions that add to busy ordinary rows share one turn at them, as a *wave*.
 //!
 //! Each must draw under its rows' locks, and commit in the order of its numbers. One at a time, each would
-//! hold a row for two durable rounds. Instead a [proxy](super::proxies) [locks the rows](super::wave_queue), and then draws for all
+//! hold a row for two durable rounds. Instead a [proxy](crate::blind::proxies) [locks the rows](queue), and then draws for all
 //! that are waiting. These *members* prepare side by side, in escrows that the proxy's locks keep to them.
 //! They then ask for their decisions together, by rank.
 //!
@@ -13,6 +13,9 @@
 //! Each names some of the others in its decision, so that the oracle [aborts any that is overtaken](commit_machine::Neighbours).
 //! Each has a commit of its own, and may fail alone. Its locks on rows that the proxy lacks are backdated as usual.
 
+pub(crate) mod crowds;
+pub(crate) mod queue;
+
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
@@ -21,9 +24,10 @@ use base::{HashMap, Instant, SharedCell, Signal, SlotRange, TxnId};
 use commit_machine::Loan;
 use oracle::Ticket;
 
-use super::wave_queue::WaveQueue;
-use super::{Rank, SharedCrowds, WriteSet};
+use self::crowds::SharedCrowds;
+use self::queue::WaveQueue;
 use crate::draws::DrawQueue;
+use crate::write_set::{Rank, WriteSet};
 
 /// How long a row stays crowded, beyond the time for [two turns](Waves::allow_for_turns).
 const CROWD_TIME: Duration = Duration::from_millis(200);
@@ -36,17 +40,17 @@ const MAX_USUAL_TURN: Duration = Duration::from_millis(500);
 /// Those of one commit queue. Only a coordinator's first has any, since a turn costs the same however few share it.
 #[derive(Default)]
 pub struct Waves {
-    pub(super) queue: SharedCell<WaveQueue>,
+    pub(crate) queue: SharedCell<WaveQueue>,
     /// That of the coordinator's first commit queue, unless this is it.
     first: SharedCell<Option<DrawQueue>>,
     /// Whether a task is starting waves for the queue.
-    pub(super) is_led: Cell<bool>,
+    pub(crate) is_led: Cell<bool>,
     /// How long the last wave took, from asking for its anchor to its decisions. It includes other coordinators' turns.
     last_turn: Cell<Duration>,
     running: SharedCell<HashMap<TxnId, Rc<Wave>>>,
 }
 
-pub(super) struct Wave {
+pub(crate) struct Wave {
     members: SharedCell<Vec<Member>>,
     changed: Signal,
 }
@@ -54,7 +58,7 @@ pub(super) struct Wave {
 /// Lets a member ask for its commit, relying on the proxy's loan. With `None` it must give up.
 type Proceed = Box<dyn FnOnce(Option<&Loan>)>;
 
-pub(super) enum Member {
+pub(crate) enum Member {
     Expected,
     Prepared(Ticket, Proceed),
     Deciding,
@@ -78,15 +82,15 @@ impl Waves {
     }
 
     /// `time`, and as long again as two turns take.
-    pub(super) fn allow_for_turns(&self, time: Duration, oracle: &oracle::Client) -> Duration {
+    pub(crate) fn allow_for_turns(&self, time: Duration, oracle: &oracle::Client) -> Duration {
         time + CROSSINGS * oracle.crossing_time() + 2 * self.last_turn.get()
     }
 
-    pub(super) fn note_turn(&self, time: Duration) {
+    pub(crate) fn note_turn(&self, time: Duration) {
         self.last_turn.set(time.min(MAX_USUAL_TURN));
     }
 
-    pub(super) fn crowd_time(&self, oracle: &oracle::Client) -> Duration {
+    pub(crate) fn crowd_time(&self, oracle: &oracle::Client) -> Duration {
         self.allow_for_turns(CROWD_TIME, oracle)
     }
 
@@ -103,7 +107,7 @@ impl Waves {
         (self.crowds().lock()).note_refusal(rows, now, self.crowd_time(oracle));
     }
 
-    pub(super) fn begin(&self, proxy: TxnId, members: usize) -> Rc<Wave> {
+    pub(crate) fn begin(&self, proxy: TxnId, members: usize) -> Rc<Wave> {
         let wave = Rc::new(Wave {
             members: SharedCell::new((0..members).map(|_| Member::Expected).collect()),
             changed: Signal::default(),
@@ -112,7 +116,7 @@ impl Waves {
         wave
     }
 
-    pub(super) fn end(&self, proxy: TxnId) {
+    pub(crate) fn end(&self, proxy: TxnId) {
         self.running.borrow_mut().remove(&proxy);
     }
 
@@ -140,7 +144,7 @@ impl Wave {
         std::mem::replace(&mut self.members.borrow_mut()[place], member)
     }
 
-    pub(super) async fn until_none_is(&self, is_awaited: fn(&Member) -> bool) {
+    pub(crate) async fn until_none_is(&self, is_awaited: fn(&Member) -> bool) {
         (self
             .changed
             .wait_until(|| !self.members.borrow().iter().any(is_awaited)))
@@ -148,7 +152,7 @@ impl Wave {
     }
 
     /// Lets the members that have prepared proceed, on the loan of a proxy that has. The others are too late.
-    pub(super) fn proceed(&self, loan: Option<Loan>) {
+    pub(crate) fn proceed(&self, loan: Option<Loan>) {
         let (count, mut tickets, mut prepared) = (self.members.borrow().len(), vec![], vec![]);
         for place in 0..count {
             if let Member::Prepared(ticket, proceed) = self.replace(place, Member::Gone) {

@@ -3,6 +3,9 @@
 //! A write set answers each change as if it had found its row. It takes only changes whose answers can
 //! be so predicted, and the commit fails if a prediction was wrong.
 
+pub(crate) mod job;
+pub(crate) mod outcome;
+
 use base::prefetch::prefetch;
 use base::{Key, Limits, SlotRange, Timestamp, TxnId};
 use bytes::Bytes;
@@ -17,30 +20,30 @@ use crate::{Interruption, TxnError};
 /// The most rows that a blind transaction changes.
 const MAX_CHANGES: usize = 256;
 
-pub(super) const NEEDS_SNAPSHOT: TxnError = TxnError::Interrupted(Interruption::NeedsSnapshot);
+pub(crate) const NEEDS_SNAPSHOT: TxnError = TxnError::Interrupted(Interruption::NeedsSnapshot);
 
 /// The changes of a whole transaction, each of which is expected to find its row.
 #[derive(Clone)]
 pub struct WriteSet {
     /// The schema that they were planned for.
-    pub(super) catalog: CatalogEpoch,
+    pub(crate) catalog: CatalogEpoch,
     /// Each holds the changes that an ordinary transaction would have sent together.
-    pub(super) rounds: Vec<Vec<(Key, Change)>>,
+    pub(crate) rounds: Vec<Vec<(Key, Change)>>,
     /// How many of the changes send their row back.
-    pub(super) echoes: usize,
+    pub(crate) echoes: usize,
     /// How much more it may gather, so that each shard's share fits in one request.
-    pub(super) room_bytes: usize,
-    pub(super) upserts: Upserts,
+    pub(crate) room_bytes: usize,
+    pub(crate) upserts: Upserts,
     /// Which of its locks must count as held since before it drew its numbers.
-    pub(super) backdated: Option<Backdated>,
+    pub(crate) backdated: Option<Backdated>,
     /// Whether it stands for several transactions.
-    pub(super) is_batch: bool,
+    pub(crate) is_batch: bool,
     /// True if it takes explicit row locks. These can conflict with a proxy's lock on a parent, so it uses no proxy.
-    pub(super) has_row_locks: bool,
+    pub(crate) has_row_locks: bool,
     /// Its place in a wave, if it has drawn its numbers in one.
-    pub(super) rank: Option<Rank>,
+    pub(crate) rank: Option<Rank>,
     /// What change feeds are to be told of it.
-    pub(super) log: ChangeLog,
+    pub(crate) log: ChangeLog,
 }
 
 /// What a blind transaction expects `ON CONFLICT DO UPDATE` to do.
@@ -54,7 +57,7 @@ pub enum Upserts {
 /// The rows to which a transaction adds, in order, under locks that are backdated.
 pub type AddedRows = SmallVec<[Key; 3]>;
 
-/// A transaction's place in a [wave](super::waves).
+/// A transaction's place in a [wave](crate::waves).
 #[derive(Clone, Copy)]
 pub struct Rank {
     /// The wave's proxy.
@@ -137,7 +140,7 @@ impl WriteSet {
     }
 
     /// What is backdated of its changes in `slots`.
-    pub(super) fn backdated_in(&self, slots: SlotRange) -> Option<Backdated> {
+    pub(crate) fn backdated_in(&self, slots: SlotRange) -> Option<Backdated> {
         let all = self.backdated?;
         let backdated = self.rounds.iter().flatten().take(all.count);
         let count = backdated.filter(|it| slots.contains(it.0.slot())).count();
@@ -149,7 +152,7 @@ impl WriteSet {
     }
 
     /// The places of its changes in `slots`, unless no change at all sends a row back.
-    pub(super) fn echo_places_in(&self, slots: SlotRange) -> SmallVec<[u16; 8]> {
+    pub(crate) fn echo_places_in(&self, slots: SlotRange) -> SmallVec<[u16; 8]> {
         if self.echoes == 0 {
             return SmallVec::new();
         }
@@ -328,19 +331,19 @@ fn keeps_its_row(change: &Change) -> bool {
 }
 
 /// As `FOR UPDATE` takes. The commit fails if the row is missing, and its contents are not used.
-pub(super) fn is_row_lock(change: &Change) -> bool {
+pub(crate) fn is_row_lock(change: &Change) -> bool {
     matches!(change, Change::Lock(it) if it.mode > Mode::KeyShare && (it.aim, it.if_held) == (Aim::Row, IfHeld::Wait))
 }
 
 /// The row that a change has sent back for a RETURNING.
-pub(super) fn echo_in(written: Written) -> Option<Bytes> {
+pub(crate) fn echo_in(written: Written) -> Option<Bytes> {
     match written {
         Written::Updated(row) | Written::Replaced(row) | Written::Deleted(row) => Some(row),
         _ => None,
     }
 }
 
-pub(super) fn takes_a_turn(change: &Change) -> bool {
+pub(crate) fn takes_a_turn(change: &Change) -> bool {
     matches!(change, Change::Mutate(it, _) if !it.may_be_reserved())
 }
 

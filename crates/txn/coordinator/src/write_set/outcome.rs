@@ -6,7 +6,7 @@ use std::time::Duration;
 use base::Timestamp;
 use bytes::Bytes;
 
-use super::write_set::NEEDS_SNAPSHOT;
+use super::NEEDS_SNAPSHOT;
 use crate::{CancelFlag, TxnError};
 
 /// How long a blind transaction may wait to prepare. Nothing interrupts its decision.
@@ -39,7 +39,7 @@ pub enum WriteSetError {
 }
 
 /// A blind transaction was planned on a guess at the schema, which only its commit checks.
-pub(super) fn refuse_new_schema() -> Result<(), TxnError> {
+pub(crate) fn refuse_new_schema() -> Result<(), TxnError> {
     if base::planted!("trust-a-guessed-schema") {
         return Ok(());
     }

@@ -41,3 +41,9 @@ impl Queued {
         self.outcomes.send((self.job, outcome));
     }
 }
+
+/// Where one thread hands in its transactions.
+pub struct Lanes {
+    pub(crate) usual: Rc<Gathering<Box<Job>>>,
+    pub(crate) of_waves: Rc<Gathering<Box<Job>>>,
+}

@@ -1,4 +1,4 @@
-//! Who waits for a [wave](super::waves), and which rows its proxy is to lock. This sends nothing.
+//! Who waits for a [wave](super), and which rows its proxy is to lock. This sends nothing.
 //!
 //! A proxy is no session's, and its rows are those of many transactions. If it waited for one while it held
 //! another, it could cause a deadlock that their clients could not have had. So there are two ways to begin:

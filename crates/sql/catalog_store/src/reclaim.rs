@@ -5,13 +5,12 @@
 //! and that no definition names now, is never named again.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use base::{KeySpan, TableId, Timestamp};
 use catalog::Object;
-use coordinator::{Coordinator, Order, OwnWrites, Reader, Scan};
+use coordinator::{Coordinator, Reader, Scan};
 use failure::Failure;
-use types::{Expr, Output, Padding, Selected, Selection, SqlError, SqlState, Value};
+use types::{Selected, SqlError, SqlState, Value};
 
 use super::news::announce;
 use super::stored;
@@ -98,26 +97,7 @@ async fn visit_column(
     column: usize,
     mut visit: impl FnMut(Value) -> Result<(), SqlError>,
 ) -> Result<(), Failure> {
-    let output = Output::Rows {
-        columns: vec![Expr::Column(column)],
-        order: Vec::new(),
-        limit: None,
-    };
-    let mut pages = reader.scan(Scan {
-        slot: None,
-        span: KeySpan::table(table),
-        selection: Arc::new(Selection {
-            joins: Vec::new(),
-            packing: None,
-            padding: Padding::default(),
-            filter: None,
-            output,
-        }),
-        parameters: Arc::default(),
-        order: Order::Any,
-        direction: types::Direction::Ascending,
-        own_writes: OwnWrites::Ignored,
-    });
+    let mut pages = reader.scan(Scan::of_columns(KeySpan::table(table), [column]));
     while let Some(Selected::Rows(rows)) = pages.next().await? {
         rows.into_iter().flatten().try_for_each(&mut visit)?;
     }

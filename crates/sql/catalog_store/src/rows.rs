@@ -1,12 +1,10 @@
 //! Reads all of a table, for a change to its definition.
 
-use std::sync::Arc;
-
 use base::KeySpan;
 use catalog::{Index, Table};
-use coordinator::{Order, Pages, Reader, Scan};
+use coordinator::{Pages, Reader, Scan};
 use failure::Failure;
-use types::{Direction, Expr, Output, Selected, Selection, SqlError, SqlState, Value};
+use types::{Expr, Selected, SqlError, SqlState, Value};
 
 /// Whole rows, a page at a time.
 pub struct TableRows(Pages);
@@ -32,26 +30,15 @@ impl TableRows {
             true => Expr::Column(column),
             false => Expr::Constant(Value::Null),
         };
-        let output = Output::Rows {
-            columns: (0..table.columns.len()).map(value).collect(),
-            order: Vec::new(),
-            limit: None,
-        };
-        let padding = table.padding.clone();
+        let columns = (0..table.columns.len()).map(value).collect();
         Self(reader.scan(Scan {
-            span: KeySpan::table(table.id),
-            slot: None,
-            selection: Arc::new(Selection {
-                joins: Vec::new(),
-                packing: None,
-                padding,
-                filter,
-                output,
-            }),
-            parameters: Arc::default(),
-            order: Order::Any,
-            direction: Direction::Ascending,
             own_writes: reader.own_writes_to(table.id),
+            ..Scan::of_rows(
+                KeySpan::table(table.id),
+                columns,
+                table.padding.clone(),
+                filter,
+            )
         }))
     }
 

@@ -6,19 +6,16 @@
 //! changed, and a null definition once it is dropped.
 
 use std::ops::Bound::Unbounded;
-use std::sync::Arc;
 
 use base::{Key, TableId};
 use binder::definition::Claim;
 use bytes::Bytes;
 use catalog::{Catalog, Object, Oid};
-use coordinator::{CatalogEpoch, Change, Order, OwnWrites, Reader, Scan};
+use coordinator::{CatalogEpoch, Change, Reader, Scan};
 use failure::Failure;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use types::{
-    Columns, Expr, Output, Padding, Selected, Selection, SqlError, SqlState, Value, key, row,
-};
+use types::{Columns, Selected, SqlError, SqlState, Value, key, row};
 use xxhash_rust::xxh3::xxh3_64;
 
 const REVISION_COLUMN: usize = 1;
@@ -211,25 +208,11 @@ pub async fn scan(
     first: Value,
     width: usize,
 ) -> Result<Vec<Vec<Value>>, Failure> {
-    let output = Output::Rows {
-        columns: (0..width).map(Expr::Column).collect(),
-        order: Vec::new(),
-        limit: None,
-    };
+    let slot = Some(key::slot(&first));
+    let span = key::span(table, &[first], Unbounded, Unbounded);
     let mut pages = reader.scan(Scan {
-        slot: Some(key::slot(&first)),
-        span: key::span(table, &[first], Unbounded, Unbounded),
-        selection: Arc::new(Selection {
-            joins: Vec::new(),
-            packing: None,
-            padding: Padding::default(),
-            filter: None,
-            output,
-        }),
-        parameters: Arc::default(),
-        order: Order::Any,
-        direction: types::Direction::Ascending,
-        own_writes: OwnWrites::Ignored,
+        slot,
+        ..Scan::of_columns(span, 0..width)
     });
     let mut all = Vec::new();
     while let Some(Selected::Rows(rows)) = pages.next().await? {
@@ -270,7 +253,7 @@ pub fn damaged(reason: impl std::fmt::Display) -> SqlError {
 
 #[cfg(test)]
 mod tests {
-    use types::Operation;
+    use types::{Expr, Operation};
 
     use super::*;
 

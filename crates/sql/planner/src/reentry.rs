@@ -36,16 +36,7 @@ impl Reentry {
         let mut writes_or_locks = matches!(work, Work::Write(_))
             || (nested.common_tables.iter()).any(|it| matches!(it.body, CommonTableBody::Write(_)));
         let (mut calls, mut unseen) = (BTreeSet::new(), Vec::from_iter(work.relation_mut()));
-        unseen.extend(nested.subqueries.iter_mut().map(|it| &mut it.relation));
-        unseen.extend(
-            nested
-                .common_tables
-                .iter_mut()
-                .map(|it| match &mut it.body {
-                    CommonTableBody::Query(query) => query,
-                    CommonTableBody::Write(write) => write.source_mut(),
-                }),
-        );
+        unseen.extend(nested.relations_mut());
         while let Some(relation) = unseen.pop() {
             writes_or_locks |= matches!(relation, Relation::Lock(_));
             calls.extend(calls_in(relation.exprs_mut().into_iter().map(|it| &*it)));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use base::{Direction, KeySpan, Slot};
-use types::{Selection, Value};
+use types::{Expr, Output, Padding, Selection, Value};
 
 pub struct Scan {
     pub span: KeySpan,
@@ -31,4 +31,40 @@ pub enum OwnWrites {
     /// All so far, and perhaps what it writes while the scan goes on.
     Seen,
     Ignored,
+}
+
+impl Scan {
+    /// Gives the values of `columns` for each row in `span` that passes `filter`, in any order. It
+    /// asks every shard, and ignores its transaction's own writes.
+    pub fn of_rows(
+        span: KeySpan,
+        columns: Vec<Expr>,
+        padding: Padding,
+        filter: Option<Expr>,
+    ) -> Self {
+        let output = Output::Rows {
+            columns,
+            order: Vec::new(),
+            limit: None,
+        };
+        Self {
+            span,
+            slot: None,
+            direction: Direction::Ascending,
+            selection: Arc::new(Selection {
+                padding,
+                filter,
+                ..Selection::of(output)
+            }),
+            parameters: Arc::default(),
+            order: Order::Any,
+            own_writes: OwnWrites::Ignored,
+        }
+    }
+
+    /// The same for the columns at these places of every row, in a table that has never gained a column.
+    pub fn of_columns(span: KeySpan, places: impl IntoIterator<Item = usize>) -> Self {
+        let columns = places.into_iter().map(Expr::Column).collect();
+        Self::of_rows(span, columns, Padding::default(), None)
+    }
 }

@@ -19,17 +19,16 @@
 
 use std::cell::Cell;
 use std::ops::Bound::Included;
-use std::sync::Arc;
 use std::time::Duration;
 
 use base::{TableId, Timestamp};
 use futures_lite::future::or;
 use protocol::{Change, IfHeld, Written};
 use tokio::sync::oneshot;
-use types::{Direction, Expr, Output, Padding, Selected, Selection, Value, XidSnapshot, key};
+use types::{Selected, Value, XidSnapshot, key};
 
 use crate::xid_record::{PREFIX, Record, Xid, integer};
-use crate::{Coordinator, Interruption, Order, OwnWrites, Reader, Scan, Transaction, TxnError};
+use crate::{Coordinator, Interruption, Reader, Scan, Transaction, TxnError};
 
 /// The least by which an id is ahead of its registration's start. It doubles each time that is too little.
 const MIN_LEAD: Duration = Duration::from_micros(500);
@@ -252,29 +251,15 @@ impl Coordinator {
 
 fn records_between(least: Timestamp, most: Timestamp) -> Scan {
     let (prefix, [least, most]) = (Value::from(PREFIX), [least, most].map(integer));
-    let output = Output::Rows {
-        columns: (0..2).map(Expr::Column).collect(),
-        order: Vec::new(),
-        limit: None,
-    };
+    let slot = Some(key::slot(&prefix));
+    let span = key::span(
+        TableId::TRANSACTION_IDS,
+        &[prefix],
+        Included(&least),
+        Included(&most),
+    );
     Scan {
-        slot: Some(key::slot(&prefix)),
-        span: key::span(
-            TableId::TRANSACTION_IDS,
-            &[prefix],
-            Included(&least),
-            Included(&most),
-        ),
-        selection: Arc::new(Selection {
-            joins: Vec::new(),
-            packing: None,
-            padding: Padding::default(),
-            filter: None,
-            output,
-        }),
-        parameters: Arc::default(),
-        order: Order::Any,
-        direction: Direction::Ascending,
-        own_writes: OwnWrites::Ignored,
+        slot,
+        ..Scan::of_columns(span, 0..2)
     }
 }

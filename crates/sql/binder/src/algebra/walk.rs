@@ -4,6 +4,18 @@ use types::{Aggregate, Expr, Operation};
 
 use super::{CommonTableBody, FrameEdge, Nested, Relation, WindowCall, WindowFunction};
 
+impl Nested {
+    /// The root of each subquery, and then that of each common table or of its source.
+    pub fn relations_mut(&mut self) -> impl Iterator<Item = &mut Relation> {
+        let subqueries = self.subqueries.iter_mut().map(|it| &mut it.relation);
+        let common_tables = self.common_tables.iter_mut().map(|it| match &mut it.body {
+            CommonTableBody::Query(query) => query,
+            CommonTableBody::Write(write) => write.source_mut(),
+        });
+        subqueries.chain(common_tables)
+    }
+}
+
 impl Relation {
     pub fn inputs_mut(&mut self) -> Vec<&mut Relation> {
         match self {
@@ -117,16 +129,7 @@ impl crate::Work {
         is_call: impl Fn(Operation) -> bool,
     ) -> bool {
         let mut unseen = Vec::from_iter(self.relation_mut());
-        unseen.extend(nested.subqueries.iter_mut().map(|it| &mut it.relation));
-        unseen.extend(
-            nested
-                .common_tables
-                .iter_mut()
-                .map(|it| match &mut it.body {
-                    CommonTableBody::Query(query) => query,
-                    CommonTableBody::Write(write) => write.source_mut(),
-                }),
-        );
+        unseen.extend(nested.relations_mut());
         while let Some(relation) = unseen.pop() {
             if is_one(relation) || (relation.exprs_mut().iter()).any(|it| it.contains(&is_call)) {
                 return true;

@@ -1,12 +1,10 @@
 //! `ledgerline.check_index`: compares an index with its table, at the statement's snapshot.
 
-use std::sync::Arc;
-
 use base::KeySpan;
 use catalog::{Index, Oid, Relation, Table};
 use catalog_store::TableRows;
-use coordinator::{Order, Scan};
-use types::{Direction, Output, Padding, Selected, Selection, SqlError, SqlState, Value, key};
+use coordinator::Scan;
+use types::{Selected, SqlError, SqlState, Value, key};
 
 use crate::Failure;
 use crate::execute::{Context, Row};
@@ -89,26 +87,9 @@ impl Context<'_> {
 
     async fn count_entries(&self, index: &Index) -> Result<i64, Failure> {
         let (reader, mut count) = (self.run.reader()?, 0);
-        let output = Output::Rows {
-            columns: Vec::new(),
-            order: Vec::new(),
-            limit: None,
-        };
-        let (padding, filter) = (Padding::default(), None);
         let mut pages = reader.scan(Scan {
-            span: KeySpan::table(index.id),
-            slot: None,
-            selection: Arc::new(Selection {
-                joins: Vec::new(),
-                packing: None,
-                padding,
-                filter,
-                output,
-            }),
-            parameters: Arc::default(),
-            order: Order::Any,
-            direction: Direction::Ascending,
             own_writes: reader.own_writes_to(index.id),
+            ..Scan::of_columns(KeySpan::table(index.id), [])
         });
         while let Some(Selected::Rows(rows)) = pages.next().await? {
             count += rows.len() as i64;

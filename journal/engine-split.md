@@ -26,6 +26,19 @@ Lines of the program's source that an edit makes Cargo look at again, counted fr
 
 **Not freed:** the planner still reaches `placement` through `protocol`, whose router needs the map. Parting the messages from the router would take another 13,000 lines off the last row.
 
+## The cycle inside `coordinator`
+
+27 of its modules imported each other, since each feature's file held both the state that `Transaction`, `Snapshot` or `Shared` keeps for it and the methods that work on a whole transaction.
+
+| option | verdict |
+|---|---|
+| move every `impl Transaction` under `transaction/` | It parts each protocol from the comment that explains it, and moves the lines that change most. |
+| make each feature a folder, with its methods as a child of its state | Fields stay private, but the folders still form the cycle. |
+| **move the state down, and leave the methods** | Chosen. The layers are listed in the crate's root. Some fields that were private are now visible in the crate. |
+
+Two modules still import each other, `transaction` and `session_locks`. That cycle is in the data: an advisory lock is held by a transaction of its own, and a transaction's commit checks its session's locks. A trait object would only hide it.
+Calls of methods need no import, so `Transaction::write` still calls up into `marks` and `fence`. What the layers give is that no snapshot, reader or write set can name a transaction.
+
 ## One decoder
 
 The plain path and the template path each read a `Bind`'s parameters, checked its formats and built their own calls. Both now use `crates/sql/pgwire/src/connection/decode.rs`.

@@ -37,5 +37,5 @@ That misses what is inlined into callers, and any harm to the caches. No build w
 
 - A table's counts miss the rows that `WITH`, triggers and cascades write.
 - A cancel key now has 32 secret bits, as PostgreSQL 15's has. It had 63, though the client's own `pg_backend_pid` showed 31.
-- A blind commit belongs to no session until it gives up, so for its first seconds its wait has no pid.
+- A blind commit belonged to no session until it gave up, so for its first seconds its wait had no pid. Since 0.5.0, one that is run in order writes its id into the cancel flag that it already shares with its session, which costs a commit that does not wait nothing.
 - A row that is only read is never called hot.

@@ -84,6 +84,8 @@ pub struct BoundStatement {
     pub slots: usize,
     /// Whether it is one of a routine's statements.
     pub is_in_routine: bool,
+    /// Present if it is the query of a routine's loop or cursor.
+    pub between_rows: Option<BetweenRows>,
     /// That of the session for which it was bound.
     pub replication_role: catalog::ReplicationRole,
     /// In a routine, the variable that each parameter stands for.
@@ -94,6 +96,15 @@ pub struct BoundStatement {
     pub unsuited_indexes: BTreeSet<catalog::Oid>,
     /// Whether it may run. Whoever runs it must ask: binding refuses nothing for want of a privilege.
     pub permit: Rc<Permit>,
+}
+
+/// What a routine does between the rows that it takes from a query.
+#[derive(Clone)]
+pub struct BetweenRows {
+    /// The PL/pgSQL that may run meanwhile.
+    pub code: Rc<str>,
+    /// True if a row's error must not be raised until the routine asks for that row.
+    pub defers_errors: bool,
 }
 
 #[derive(Clone)]
@@ -188,6 +199,7 @@ fn bind_with(
         work,
         is_explained: false,
         is_in_routine,
+        between_rows: None,
         replication_role: names.replication_role,
         variables,
         input_checks,

@@ -20,22 +20,29 @@ pub(crate) fn may_call_volatile(routine: Oid, catalog: &Catalog) -> bool {
         if !seen.insert(oid) {
             continue;
         }
-        let callees = match (catalog.routine(oid), catalog.view(oid)) {
-            (Some(routine), _) if routine.is_volatile() => return true,
-            (Some(routine), _) => callees_of(routine, catalog),
-            (_, Some(view)) => named_in(&view.query, &[], catalog).map(|mut named| {
-                named.extend(&view.mentions);
-                named.extend(view.sources.iter().map(|it| it.relation));
-                named
-            }),
-            _ => continue,
-        };
-        match callees {
+        if catalog.routine(oid).is_some_and(|it| it.is_volatile()) {
+            return true;
+        }
+        match used_by(oid, &INDIRECTIONS, catalog) {
             Some(callees) => unseen.extend(callees),
             None => return (catalog.routines()).any(|it| it.is_volatile() && is_for_queries(it)),
         }
     }
     false
+}
+
+/// The objects that a routine or a view may use directly. `None` if it may use any, as a body in PL/pgSQL
+/// may that has one of the `indirections`.
+pub(crate) fn used_by(oid: Oid, indirections: &[&str], catalog: &Catalog) -> Option<Vec<Oid>> {
+    match (catalog.routine(oid), catalog.view(oid)) {
+        (Some(routine), _) => callees_of(routine, indirections, catalog),
+        (_, Some(view)) => named_in(&view.query, &[], catalog).map(|mut named| {
+            named.extend(&view.mentions);
+            named.extend(view.sources.iter().map(|it| it.relation));
+            named
+        }),
+        _ => Some(Vec::new()),
+    }
 }
 
 /// The routines that domains' checks call. Those run wherever a value is converted, which takes no
@@ -66,12 +73,11 @@ pub(crate) fn calls_in<'e>(exprs: impl IntoIterator<Item = &'e Expr>) -> Vec<Oid
     calls
 }
 
-/// The objects that it may use directly, or `None` if it may use any.
-fn callees_of(routine: &Routine, catalog: &Catalog) -> Option<Vec<Oid>> {
+fn callees_of(routine: &Routine, indirections: &[&str], catalog: &Catalog) -> Option<Vec<Oid>> {
     let defaults = routine.parameters.iter().flat_map(|it| &it.default);
     let mut callees = calls_in(defaults.map(|it| &it.0));
     match &routine.body {
-        Body::PlPgSql(text) => callees.extend(named_in(text, &INDIRECTIONS, catalog)?),
+        Body::PlPgSql(text) => callees.extend(named_in(text, indirections, catalog)?),
         Body::Sql(text) => callees.extend(named_in(text, &[], catalog)?),
         Body::Standard {
             text,

@@ -81,6 +81,7 @@ pub fn survey(root: &Root, plan_context: &mut PlanContext) {
     (plan_context.goes_row_by_row, plan_context.may_restyle) = (
         plan_context.goes_row_by_row
             || survey.has_interplay
+            || plan_context.timing.session_may_change
             || survey.may_restyle
             || plan_context.reentry.is_between_rows,
         survey.may_restyle || plan_context.reentry.has_effects,

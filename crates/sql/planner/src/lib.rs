@@ -33,6 +33,7 @@ mod self_contained;
 mod statistics;
 mod tag;
 mod template;
+mod timing;
 mod tree;
 mod write;
 
@@ -56,6 +57,7 @@ pub use reentry::{Firings, Reentry};
 pub use statistics::{Circumstances, Tailor};
 pub use tag::CommandTag;
 pub use template::{Template, WritePlace, is_at_hand};
+pub use timing::Timing;
 pub use types::JoinKind;
 pub use write::*;
 
@@ -129,6 +131,7 @@ fn plan_with(
         _ => (None, None),
     };
     let mut planner = Planner::new(catalog, slots, uses);
+    planner.plan_context.timing = Timing::of(&mut statement, catalog);
     (planner.facts, planner.may_spread) = (facts, may_spread);
     let role = statement.replication_role;
     (planner.is_in_routine, planner.replication_role) = (statement.is_in_routine, role);

@@ -46,6 +46,7 @@ pub struct PlanContext {
     /// Whether it may change a setting by which its own rows are shown.
     pub may_restyle: bool,
     pub reentry: crate::Reentry,
+    pub timing: crate::Timing,
     /// Whether it has a locking clause, or calls for an advisory lock.
     pub takes_explicit_locks: bool,
     /// Whether it reads the system catalogs, and so may tell of any definition.
@@ -133,6 +134,9 @@ impl Planner {
 
     pub(crate) fn plan_nested(&mut self, mut nested: Nested) -> Planned<()> {
         contain_effects(&mut nested);
+        self.plan_context
+            .timing
+            .mark_subqueries(&mut nested, self.catalog());
         self.subqueries = nested.subqueries.into();
         if nested.repeats_a_choice {
             self.least_repetition = Repetition::Copied;
@@ -236,12 +240,21 @@ impl Planner {
     /// Replaces with slots the parts of `expr` that only a coordinator can answer and that are the
     /// same for every row, and adds to `bindings` what is to fill those.
     pub fn hoist(&mut self, expr: &mut Expr, bindings: &mut Vec<Binding>) {
+        if !self.is_timed(expr) {
+            self.hoist_for_search(expr, bindings);
+        }
+    }
+
+    /// The same, even if it [is timed](Self::is_timed). PostgreSQL too works out once what an index is searched for.
+    pub(crate) fn hoist_for_search(&mut self, expr: &mut Expr, bindings: &mut Vec<Binding>) {
         self.hoist_if(expr, bindings, |_| true);
     }
 
     /// The same, for an expression that might never have been evaluated.
     pub(crate) fn hoist_safely(&mut self, expr: &mut Expr, bindings: &mut Vec<Binding>) {
-        self.hoist_if(expr, bindings, cannot_fail);
+        if !self.is_timed(expr) {
+            self.hoist_if(expr, bindings, cannot_fail);
+        }
     }
 
     fn hoist_if(&mut self, expr: &mut Expr, bindings: &mut Vec<Binding>, may: fn(&Expr) -> bool) {
@@ -307,6 +320,11 @@ impl Planner {
             }
             _ => false,
         })
+    }
+
+    /// Whether the expression must be evaluated in its row's turn, though it may not be volatile. See [`crate::Timing`].
+    pub(crate) fn is_timed(&self, expr: &Expr) -> bool {
+        self.plan_context.timing.applies_to(expr, self.catalog())
     }
 
     /// Whether the expression must be evaluated even if nothing reads its value.
@@ -392,6 +410,7 @@ impl PlanContext {
             goes_row_by_row: false,
             may_restyle: false,
             reentry: crate::Reentry::default(),
+            timing: crate::Timing::default(),
             takes_explicit_locks: false,
             reads_definitions: false,
             labels: catalog::LabelUse::default(),

@@ -197,6 +197,15 @@ const STATEMENTS: &[&str] = &[
      FOREACH c IN ARRAY COALESCE($array, ARRAY[1]) LOOP NULL; END LOOP; \
      SELECT $int, $int INTO c, e; EXECUTE 'SELECT $1, $1' USING $int; \
      INSERT INTO target (id, a, b, p, list) VALUES (9, c, e, p, list); END $$",
+    "DO $$ DECLARE r record; passes int = 0; BEGIN PERFORM set_turn(0); \
+     FOR r IN SELECT $int, {calls_so_far()|turn_plus()} AS seen FROM (SELECT * FROM t, generate_series(1, 18) g ORDER BY id, g OFFSET 0) t LOOP \
+     passes = passes + 1; PERFORM tick(-1, set_turn(passes)); INSERT INTO parted VALUES (passes, 0, r.seen); \
+     EXIT WHEN passes = {1|10|11|61|99}; END LOOP; END $$",
+    "DO $$ DECLARE c CURSOR FOR SELECT $bool, calls_so_far() AS seen FROM t ORDER BY id; BEGIN \
+     FOR r IN c LOOP INSERT INTO parted VALUES (0, 0, tick(-1, r.seen)); EXIT WHEN r.seen = {5}; END LOOP; END $$",
+    "SELECT set_turn(0); SELECT id, turn_plus({|$int}), {set_turn(id)|set_config('app.turn', id::text, true)}, \
+     {turn_plus()|turn_plus($int)|(SELECT turn_plus(kind) FROM kinds WHERE kind = id % 2)} \
+     FROM (SELECT * FROM t ORDER BY id OFFSET 0) t {|WHERE id = turn_plus(1)|WHERE turn_plus(a) > 1}",
 ];
 
 /// A statement, and the queries that show what it has called and written.

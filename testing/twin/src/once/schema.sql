@@ -13,6 +13,12 @@ CREATE FUNCTION second_of(one int, other int DEFAULT tick(0, 1)) RETURNS int LAN
     AS 'BEGIN RETURN other; END';
 CREATE FUNCTION last_of(VARIADIC list int[]) RETURNS int LANGUAGE plpgsql
     AS 'BEGIN RETURN list[cardinality(list)]; END';
+CREATE FUNCTION calls_so_far() RETURNS int LANGUAGE plpgsql
+    AS 'BEGIN RETURN (SELECT count(*) FROM calls WHERE tag = -1); END';
+CREATE FUNCTION set_turn(turn int) RETURNS int LANGUAGE plpgsql
+    AS 'BEGIN RETURN set_config(''app.turn'', turn::text, true); END';
+CREATE FUNCTION turn_plus(more int DEFAULT 0) RETURNS int STABLE LANGUAGE plpgsql
+    AS 'BEGIN RETURN current_setting(''app.turn'')::int + more; END';
 CREATE AGGREGATE latest(int) (SFUNC = second_of, STYPE = int);
 CREATE TABLE t (id int PRIMARY KEY, a int, b int);
 INSERT INTO t VALUES (1, 1, 2), (2, 2, 2), (3, NULL, 1), (4, 3, NULL);

@@ -133,7 +133,8 @@ impl Context<'_> {
             }
             return Ok(all);
         }
-        let together = match self.calls_are_independent(exprs) {
+        let is_timed = self.run.plan_context.timing.session_may_change;
+        let together = match !is_timed && self.calls_are_independent(exprs) {
             true => rows.len().max(1),
             false => 1,
         };

@@ -241,6 +241,7 @@ impl Planner {
         let has_effects = locks
             || operator.inputs().iter().any(|input| input.has_effects)
             || operator.exprs().iter().any(|expr| self.is_volatile(expr))
+            || self.has_timed_work(&operator)
             || self.plan_context.reentry.is_between_rows
                 && (calls_in(operator.exprs()).into_iter())
                     .any(|it| may_call_volatile(it, self.catalog()));
@@ -254,6 +255,29 @@ impl Planner {
             estimate,
         };
         self.estimated(built, estimate)
+    }
+
+    /// Whether the operator evaluates, for each of its rows, something that [is timed](Self::is_timed).
+    fn has_timed_work(&self, operator: &Operator) -> bool {
+        let has_own = |it: &Operator| it.exprs().into_iter().any(|expr| self.is_timed(expr));
+        match operator {
+            _ if !self.plan_context.timing.applies() => false,
+            // These evaluate their expressions once, as they start.
+            Operator::Read(_) | Operator::Fetch(_) | Operator::Choice(_) => false,
+            Operator::Inverted(_) | Operator::System(_) | Operator::Limit(_) => false,
+            // Each lookup starts one of those.
+            Operator::LookupJoin(join) => {
+                let mut unseen = vec![&join.right];
+                while let Some(node) = unseen.pop() {
+                    if has_own(&node.operator) {
+                        return true;
+                    }
+                    unseen.extend(node.operator.inputs());
+                }
+                has_own(operator)
+            }
+            _ => has_own(operator),
+        }
     }
 
     fn estimated(&self, mut built: Built, mut estimate: Estimate) -> Built {

@@ -36,6 +36,30 @@ struct Order {
 
 impl Planner {
     pub(super) fn region(&mut self, region: &Region, mut demand: Demand) -> Built {
+        if !self.must_filter_before_sorting(region, &demand) {
+            return self.join_and_filter(region, demand);
+        }
+        let unordered = Demand {
+            conditions: std::mem::take(&mut demand.conditions),
+            ..Demand::of_columns(demand.columns_read())
+        };
+        let built = self.join_and_filter(region, unordered);
+        self.meet(built, demand)
+    }
+
+    /// Unless an index gives the first few rows in order, PostgreSQL tests every row before it returns
+    /// one. A [timed](Self::is_timed) condition can tell.
+    fn must_filter_before_sorting(&self, region: &Region, demand: &Demand) -> bool {
+        let Some(first) = demand.order.first() else {
+            return false;
+        };
+        let gives_order = |member: &crate::tree::Member| matches!(&*member.shaped.tree, crate::tree::Tree::Scan(scan) if scan.is_indexed(&first.by));
+        let mut conditions = region.conditions.iter().chain(&demand.conditions);
+        conditions.any(|it| self.is_timed(it))
+            && (demand.need == Need::All || !region.members.iter().any(gives_order))
+    }
+
+    fn join_and_filter(&mut self, region: &Region, mut demand: Demand) -> Built {
         let all = region
             .conditions
             .iter()

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use base::TableId;
-use types::{Direction, Expr, Limit, Output, Padding, Selection};
+use types::{Direction, Expr, Limit, Operation, Output, Padding, Selection};
 
 use super::estimate::{KEY_COST, TABLE_ROWS};
 use super::order::MAX_EFFORT;
@@ -12,7 +12,8 @@ use super::spread::DELIVERY_COST;
 use super::{Built, Demand, Estimate, Need, cheapest};
 use crate::access::{KeyColumn, MAX_SPLITS};
 use crate::expr::{
-    Id, all_of, columns_of, conjuncts, disjuncts, fill_slots, fixed_column, place, suits_any_row,
+    Id, all_of, columns_of, conjuncts, disjuncts, fill_slots, fixed_column, place, renumber,
+    suits_any_row,
 };
 use crate::tree::{Ordered, Repetition, Scan, Shaped, Tree};
 use crate::{Access, Binding, Choice, Fetch, Node, Planner, Purpose, Read};
@@ -85,31 +86,7 @@ impl Planner {
             !by.reads_columns() || fixed.any(|(id, _)| *by == Expr::Column(id))
         };
         demand.order.retain(|it| !is_fixed(&it.by));
-        let (mut hoisted, mut guards, mut calling) = (Vec::new(), Vec::new(), Vec::new());
-        let indexes_calls = scan.table.computes_by_routines();
-        guards.extend(demand.conditions.extract_if(.., |it| !it.reads_columns()));
-        for condition in &mut demand.conditions {
-            let (mut shipped, mut bindings) = (condition.clone(), Vec::new());
-            self.hoist(&mut shipped, &mut bindings);
-            if shipped.is_pure() {
-                *condition = shipped;
-            } else if indexes_calls && self.catalog().is_immutable(&shipped) {
-                calling.push(shipped);
-            } else {
-                continue;
-            }
-            bindings.retain(|it| !hoisted.contains(it));
-            hoisted.extend(bindings);
-        }
-        let (demand, rest) = demand.split(|it| it.is_pure().then(|| it.clone()));
-        let task = Task {
-            scan,
-            rows: self.facts.rows_of(&scan.table),
-            demand,
-            hoisted,
-            guards,
-            calling,
-        };
+        let (task, rest) = self.task_for(scan, demand);
         let plain = self.best_path(&task);
         let mut paths = Vec::new();
         for or in rest.conditions.iter().take(MAX_SPLITS) {
@@ -123,6 +100,43 @@ impl Planner {
         cheapest(paths, &rest.need)
     }
 
+    /// Divides a demand into what the shards are to do, and what is then left to the coordinator.
+    fn task_for<'s>(&mut self, scan: &'s Scan, mut demand: Demand) -> (Task<'s>, Demand) {
+        let (mut hoisted, mut guards, mut calling) = (Vec::new(), Vec::new(), Vec::new());
+        let indexes_calls = scan.table.computes_by_routines();
+        guards.extend(demand.conditions.extract_if(.., |it| !it.reads_columns()));
+        let must_wait = |it: &Expr| self.is_timed(it) && !scan.may_search_by(it);
+        let timed = Vec::from_iter(demand.conditions.iter().filter(|it| must_wait(it)).cloned());
+        for condition in demand
+            .conditions
+            .iter_mut()
+            .filter(|it| !timed.contains(it))
+        {
+            let (mut shipped, mut bindings) = (condition.clone(), Vec::new());
+            self.hoist_for_search(&mut shipped, &mut bindings);
+            if shipped.is_pure() {
+                *condition = shipped;
+            } else if indexes_calls && self.catalog().is_immutable(&shipped) {
+                calling.push(shipped);
+            } else {
+                continue;
+            }
+            bindings.retain(|it| !hoisted.contains(it));
+            hoisted.extend(bindings);
+        }
+        let (demand, rest) =
+            demand.split(|it| (it.is_pure() && !timed.contains(it)).then(|| it.clone()));
+        let task = Task {
+            scan,
+            rows: self.facts.rows_of(&scan.table),
+            demand,
+            hoisted,
+            guards,
+            calling,
+        };
+        (task, rest)
+    }
+
     /// For an OR that has subqueries, as `payer IN (..) OR payee IN (..)` does. Each arm may become a join.
     fn by_joined_arms(&mut self, task: &Task<'_>, or: &Expr) -> Option<Built> {
         let (rows, arms, key) = (task.rows?, disjuncts(or), task.scan.key());
@@ -132,7 +146,7 @@ impl Planner {
             && (2..=MAX_ARMS).contains(&arms.len())
             && arms.iter().all(is_flat)
             && suits_any_row(or)
-            && or.contains(&|it| matches!(it, types::Operation::Subquery(_)));
+            && or.contains(&|it| matches!(it, Operation::Subquery(_)));
         let all = suits.then(|| Shaped::new(Tree::Scan(task.scan.clone()), task.store().layout))?;
         let mut sides = Vec::new();
         for arm in arms {
@@ -420,6 +434,23 @@ impl Task<'_> {
 impl Scan {
     pub(crate) fn key(&self) -> Vec<Id> {
         self.table.key.iter().map(|it| self.first + it).collect()
+    }
+
+    /// Whether `value` is in the table's primary key, or among the keys of one of its indexes.
+    pub(super) fn is_indexed(&self, value: &Expr) -> bool {
+        let mut keys = self.table.indexes.iter().flat_map(|it| &it.keys);
+        matches!(value, Expr::Column(id) if self.key().contains(id))
+            || keys.any(|key| renumber(&key.value, |column| self.first + column) == *value)
+    }
+
+    /// Whether an index might find the rows that meet `condition`.
+    fn may_search_by(&self, condition: &Expr) -> bool {
+        match condition {
+            Expr::Apply(Operation::And, parts) => parts.iter().any(|it| self.may_search_by(it)),
+            Expr::Apply(Operation::Or, parts) => parts.iter().all(|it| self.may_search_by(it)),
+            Expr::Apply(_, operands) => operands.iter().any(|it| self.is_indexed(it)),
+            Expr::Column(_) | Expr::Constant(_) | Expr::Parameter(_) => false,
+        }
     }
 }
 

@@ -88,7 +88,8 @@ impl Planner {
         if (outputs.iter().cloned()).eq((0..input.layout.len()).map(Expr::Column)) {
             return Built { layout, ..input };
         }
-        let operator = self.absorb(&input.node.operator, &outputs);
+        let is_timed = outputs.iter().any(|it| self.is_timed(it));
+        let operator = (self.absorb(&input.node.operator, &outputs)).filter(|_| !is_timed);
         let input_node = input.node;
         let operator = operator.unwrap_or_else(|| {
             let input = input_node;

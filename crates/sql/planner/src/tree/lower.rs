@@ -152,7 +152,10 @@ impl Planner {
     /// PostgreSQL merges a plain view or subquery into its reader, so a setting that it shows is read
     /// after any `set_config` to the left of that column.
     fn with_settings_read_here(&self, output: Expr, input: &Tree) -> Expr {
-        let is_setting = |it| it == Operation::Service(Service::ChangingVariable);
+        let (timing, catalog) = (self.plan_context.timing, self.catalog());
+        let is_setting = |it| {
+            it == Operation::Service(Service::ChangingVariable) || timing.sees_changes(it, catalog)
+        };
         rewrite(&output, &mut |part| match part {
             Expr::Column(id) => definition_in(input, *id)
                 .filter(|it| it.contains(&is_setting) && !self.must_run(it))

@@ -40,6 +40,7 @@ pub struct Calls {
     cursors: RefCell<BTreeMap<Rc<str>, Rc<RefCell<Cursor>>>>,
     unnamed_cursors: Cell<u64>,
     pub client_cursors: ClientCursors,
+    pub(super) loops: super::loop_rows::Loops,
     /// How many explicit locks the session has been given or refused.
     explicit_locks: Cell<u64>,
     /// What all the rows that they hold take together.
@@ -141,6 +142,7 @@ impl Calls {
             client_cursors: _,
             // A run's frames and rows take their shares of these with them.
             stack: _,
+            loops: _,
             held_bytes: _,
             // It is only ever compared across one call.
             explicit_locks: _,
@@ -257,7 +259,7 @@ impl Calls {
             .count()
     }
 
-    /// Whether a statement that is waiting for a routine, or a cursor, reads or writes this table or index.
+    /// Whether a statement that is waiting for a routine, a loop or a cursor reads or writes this table or index.
     pub fn is_using(&self, store: TableId) -> bool {
         let uses = |it: &Rc<PlanContext>| {
             it.read.contains(&store)
@@ -266,6 +268,7 @@ impl Calls {
         };
         (self.stack.borrow().iter())
             .any(|it| it.table == Some(store) || it.caller.as_ref().is_some_and(uses))
+            || self.loops.any_query(uses)
             || (self.cursors.borrow().values()).any(|it| {
                 it.borrow()
                     .outcome

@@ -66,12 +66,15 @@ impl<'a> Nest<'a> {
             }
             (root, _) => {
                 let run = self.run_of(plan, parameters)(self.txn);
-                Context::new(executor, session_state, &run, self.txn)
-                    .run_up_to(source.wanted, root, &mut sink)
-                    .await?
+                let cx = Context::new(executor, session_state, &run, self.txn);
+                let tag = cx.run_up_to(source.wanted, root, &mut sink).await;
+                self.has_failed_reading_ahead = source.needed == Needed::ByLoop
+                    && plan.written.is_empty()
+                    && tag.as_ref().is_err_and(Failure::is_of_data);
+                tag?
             }
         };
-        if sink.rows.late.is_some() && source.needed == Needed::Now {
+        if sink.rows.late.is_some() && source.needed.is_now() {
             return Err(Failure::needs_snapshot());
         }
         Ok(Outcome {

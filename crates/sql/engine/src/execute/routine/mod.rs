@@ -19,6 +19,7 @@ mod convert;
 mod create_as;
 mod dispatch;
 mod expression;
+mod loop_rows;
 mod open_cursor;
 mod outcome;
 mod owners_rights;
@@ -71,6 +72,8 @@ struct Nest<'a> {
     may_commit: bool,
     /// Whether it or a caller is in a FOR over a write, whose later rows a COMMIT would store too soon.
     is_looping_over_a_write: bool,
+    /// True if the query of a [FOR loop](loop_rows) has just failed on some row, and has had no effect.
+    has_failed_reading_ahead: bool,
     /// As in [`RoutineCall`].
     collation: Option<Collation>,
     /// Who must be allowed to call the routines in its statements, if not the current role.
@@ -386,6 +389,7 @@ impl Context<'_> {
             firing,
             may_commit: false,
             is_looping_over_a_write: false,
+            has_failed_reading_ahead: false,
             collation: None,
             sponsor: None,
             just_opened: None,

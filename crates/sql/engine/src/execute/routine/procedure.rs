@@ -54,6 +54,7 @@ impl Executor {
             firing: None,
             may_commit: session_state.calls.is_at_top_and_alone(),
             is_looping_over_a_write: false,
+            has_failed_reading_ahead: false,
             collation: None,
             sponsor: None,
             just_opened: None,
@@ -190,6 +191,7 @@ impl Nest<'_> {
                 "cannot perform transaction commands inside a cursor loop that is not read-only";
             return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).into());
         }
+        self.finish_loop_queries().await?;
         let (executor, session_state) = (self.executor, self.session_state);
         match commits {
             true => (session_state.before_commit(executor, Some(self.txn.live_mut()?))).await?,

@@ -53,13 +53,23 @@ pub(super) enum Needed {
     AtFetch,
     /// Likewise if its caller could tell, and otherwise now.
     OnDemand(Demand),
+    /// As a [FOR loop](super::loop_rows) comes to them if it could tell, and otherwise now.
+    ByLoop,
     /// Once its cursor [starts](super::Unstarted). For now it is only admitted.
     AfterStart,
     Never,
 }
 
 impl Needed {
+    /// Whether the values cannot wait for a blind commit. For one that has been [fitted to its plan](Self::for_plan).
+    pub(super) fn is_now(self) -> bool {
+        matches!(self, Self::Now | Self::ByLoop)
+    }
+
     pub(super) fn for_plan(self, plan: &Plan) -> Self {
+        if self == Self::ByLoop && plan.plan_context.timing.shows_reading_ahead {
+            return Self::AtFetch;
+        }
         let only_locks =
             !plan.plan_context.locked.is_empty() && !plan.plan_context.reentry.has_effects;
         let Self::OnDemand(demand) = self else {

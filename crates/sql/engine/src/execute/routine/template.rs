@@ -188,7 +188,7 @@ impl<'a> Nest<'a> {
         let (tag, returned) = follower.follow(plan)?;
         let mut rows = Rows::default();
         if plan.picks.is_some() || write_set.echoes() > echoes {
-            Unexpected::unless(needed != Needed::Now)?;
+            Unexpected::unless(!needed.is_now())?;
             rows.late = Some(returned);
         } else {
             for fields in returned.0 {

@@ -6,6 +6,7 @@ use parser::ast::plpgsql::{Command, Direction, Opening, Slot, Sql, Target};
 use parser::ast::{Motion, Statement};
 use types::{SqlError, SqlState, Type};
 
+use super::queries::Query;
 use super::{Interpreter, null_not_allowed};
 use crate::effects::Effect;
 use crate::execute::Unfetched;
@@ -26,18 +27,11 @@ pub(super) fn columns_of(outcome: &Outcome) -> Result<&[ResultColumn], SqlError>
 }
 
 impl Interpreter<'_, '_> {
-    /// Also whether its statement is a write.
-    pub(super) async fn read_bound_cursor(
+    pub(super) async fn give_arguments(
         &mut self,
         cursor: Slot,
         arguments: &[Sql],
-    ) -> Result<(Outcome, bool), Failure> {
-        self.give_arguments(cursor, arguments).await?;
-        let bound = self.program.variables[cursor].cursor.as_ref();
-        self.read_static(&bound.expect("it is bound").1).await
-    }
-
-    async fn give_arguments(&mut self, cursor: Slot, arguments: &[Sql]) -> Result<(), Failure> {
+    ) -> Result<(), Failure> {
         let (parameters, _) = self.program.variables[cursor]
             .cursor
             .as_ref()
@@ -55,7 +49,15 @@ impl Interpreter<'_, '_> {
         Unstarted::suits(statement) && !self.nest.session_state.calls.are_confined()
     }
 
+    async fn open_cursor_for(&mut self, query: Query<'_>) -> Result<Cursor, Failure> {
+        let opening = self.open_query(query, Needed::AtFetch, &self.program.text, false);
+        Box::pin(opening).await.map(Cursor::new)
+    }
+
     async fn open_static(&mut self, sql: &Sql) -> Result<Cursor, Failure> {
+        if let Some(query) = Query::of_sql(sql) {
+            return self.open_cursor_for(query).await;
+        }
         if !self.starts_at_fetch(&sql.statement) {
             return (self.run_sql_for(sql, usize::MAX, Needed::AtFetch).await).map(Cursor::new);
         }
@@ -66,6 +68,9 @@ impl Interpreter<'_, '_> {
 
     async fn open_dynamic(&mut self, text: &Sql, arguments: &[Sql]) -> Result<Cursor, Failure> {
         let dynamic = self.prepare_dynamic(text, arguments).await?;
+        if let Some(query) = Query::of_dynamic(&dynamic) {
+            return self.open_cursor_for(query).await;
+        }
         match dynamic.statements() {
             [only] if self.starts_at_fetch(only) => {
                 let environment = dynamic.environment(self.nest.firing);

@@ -1,4 +1,5 @@
-//! LOOP, WHILE, FOR and FOREACH. A query's rows are all read before its loop begins.
+//! LOOP, WHILE, FOR and FOREACH. A query's rows are all read before its loop begins, unless
+//! [the loop could tell](crate::execute::routine::loop_rows).
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
@@ -6,6 +7,7 @@ use binder::ValueType;
 use parser::ast::plpgsql::{Command, Loop, Over, Range, Sql, Target};
 use types::{Array, SqlError, SqlState, Type, Value};
 
+use super::queries::Query;
 use super::{Flow, Interpreter, null_not_allowed};
 use crate::Failure;
 use crate::execute::routine::convert::{Typed, mismatch};
@@ -30,7 +32,8 @@ impl<'i> Interpreter<'i, '_> {
             },
             Over::Range(range) => self.over_range(it, range).await?,
             Over::Rows(targets, command) => {
-                let (outcome, writes) = self.read_all(command).await?;
+                let code = &self.program.text[it.body_span.clone()];
+                let (outcome, writes) = self.start_command(command, code).await?;
                 self.over_result(it, targets, outcome, writes).await?
             }
             Over::Cursor {
@@ -38,7 +41,13 @@ impl<'i> Interpreter<'i, '_> {
                 cursor,
                 arguments,
             } => {
-                let (outcome, writes) = self.read_bound_cursor(*cursor, arguments).await?;
+                self.give_arguments(*cursor, arguments).await?;
+                let (_, sql) = self.program.variables[*cursor]
+                    .cursor
+                    .as_ref()
+                    .expect("it is bound");
+                // An OPEN of the same cursor shares its plan.
+                let (outcome, writes) = self.start_static(sql, &self.program.text).await?;
                 self.give(*row, Value::Null, Type::Record);
                 let target = Target {
                     slot: *row,
@@ -101,22 +110,53 @@ impl<'i> Interpreter<'i, '_> {
         Ok((Flow::Next, (to - from) * sign >= 0))
     }
 
-    /// Also whether the command is a write.
-    async fn read_all(&mut self, command: &Command) -> Result<(Outcome, bool), Failure> {
-        match command {
-            Command::Static(sql) => self.read_static(sql).await,
+    /// Starts the statement of a loop, between whose rows `code` runs. Also tells whether it is a write.
+    async fn start_command(
+        &mut self,
+        command: &Command,
+        code: &str,
+    ) -> Result<(Outcome, bool), Failure> {
+        let dynamic = match command {
+            Command::Static(sql) => return self.start_static(sql, code).await,
             Command::Dynamic(text, arguments) => {
-                let dynamic = Box::pin(self.prepare_dynamic(text, arguments)).await?;
-                let outcome = Box::pin(self.run_dynamic(&dynamic, Needed::Now)).await?;
-                let writes = dynamic.statements().iter().any(|it| it.writes().is_some());
-                Ok((outcome, writes))
+                Box::pin(self.prepare_dynamic(text, arguments)).await?
             }
-        }
+        };
+        let outcome = match Query::of_dynamic(&dynamic) {
+            Some(query) => Box::pin(self.start_query(query, code)).await?,
+            None => Box::pin(self.run_dynamic(&dynamic, Needed::Now)).await?,
+        };
+        let writes = dynamic.statements().iter().any(|it| it.writes().is_some());
+        Ok((outcome, writes))
     }
 
-    pub(super) async fn read_static(&mut self, sql: &Sql) -> Result<(Outcome, bool), Failure> {
-        let outcome = self.run_sql(sql, usize::MAX).await?;
+    async fn start_static(&mut self, sql: &Sql, code: &str) -> Result<(Outcome, bool), Failure> {
+        let outcome = match Query::of_sql(sql) {
+            Some(query) => self.start_query(query, code).await?,
+            None => Box::pin(self.run_sql(sql, usize::MAX)).await?,
+        };
         Ok((outcome, sql.statement.writes().is_some()))
+    }
+
+    /// A query that is read whole may fail on a row that its loop would come to later, or never. It has
+    /// had no effect, so it is then started again, to be read as the loop goes.
+    async fn start_query(&mut self, query: Query<'_>, code: &str) -> Result<Outcome, Failure> {
+        let (notices, calls) = (
+            &self.nest.session_state.notices,
+            &self.nest.session_state.calls,
+        );
+        let (notices_before, restarts_before) = (notices.count(), calls.loops.restarts.get());
+        let outcome = self.open_query(query, Needed::ByLoop, code, false).await;
+        // If a loop within the query has been started again, each level of a recursion would double the work.
+        if !std::mem::take(&mut self.nest.has_failed_reading_ahead)
+            || calls.loops.restarts.get() != restarts_before
+            || calls.are_confined()
+        {
+            return outcome;
+        }
+        calls.loops.restarts.update(|count| count + 1);
+        notices.truncate(notices_before);
+        Box::pin(self.open_query(query, Needed::AtFetch, code, true)).await
     }
 
     async fn over_result(
@@ -139,18 +179,27 @@ impl<'i> Interpreter<'i, '_> {
         targets: &[Target],
         outcome: Outcome,
     ) -> Ending<'i> {
-        let (fields, has_rows) = (
-            ValueType::of_rows(super::cursors::columns_of(&outcome)?),
-            !outcome.rows.as_slice().is_empty(),
-        );
+        let fields = ValueType::of_rows(super::cursors::columns_of(&outcome)?);
+        let prefetches = self.is_atomic && !matches!(it.over, Over::Cursor { .. });
+        let mut rest = (outcome.unread).map(|reading| self.nest.loop_over(reading, prefetches));
+        let (mut rows, mut has_rows) = (outcome.rows, false);
+        loop {
+            if let Some(rest) = &mut rest {
+                rows = Box::pin(self.nest.fetch_for_loop(rest)).await?;
+            }
+            if rows.as_slice().is_empty() {
+                break;
+            }
+            has_rows = true;
+            for row in std::mem::take(&mut rows) {
+                self.assign_row(targets, &fields, Some(row)).await?;
+                if let Break(flow) = self.round(it).await? {
+                    return Ok((flow, true));
+                }
+            }
+        }
         if !has_rows {
             self.assign_row(targets, &fields, None).await?;
-        }
-        for row in outcome.rows {
-            self.assign_row(targets, &fields, Some(row)).await?;
-            if let Break(flow) = self.round(it).await? {
-                return Ok((flow, true));
-            }
         }
         Ok((Flow::Next, has_rows))
     }

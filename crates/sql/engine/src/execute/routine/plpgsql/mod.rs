@@ -46,6 +46,8 @@ struct Interpreter<'i, 'n> {
     loops: usize,
     /// How many blocks around it would catch its error.
     guards: usize,
+    /// False if it was called where it may end its transaction.
+    is_atomic: bool,
 }
 
 /// Where to go after a statement.
@@ -63,6 +65,7 @@ pub(super) async fn run(
     invocation: Option<Invocation>,
 ) -> Result<Rows, Failure> {
     let mut interpreter = Interpreter {
+        is_atomic: !nest.may_commit || nest.txn.savepoints() > 0,
         nest,
         program,
         sites,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use binder::{Environment, ValueType, VariableName};
+use binder::{BetweenRows, Environment, ValueType, VariableName};
 use catalog::Namespace;
 use parser::ast::Statement;
 use parser::ast::plpgsql::{Command, Into, Name, Program, Slot, Sql, Step};
@@ -11,7 +11,7 @@ use types::{Collation, SqlError, SqlState, Type, Value};
 use super::super::source::Needed;
 use super::{Interpreter, null_not_allowed};
 use crate::execute::firing::Firing;
-use crate::execute::routine::cache::{Code, Compiled};
+use crate::execute::routine::cache::{Code, Compiled, Site};
 use crate::execute::routine::convert::{Typed, full_type};
 use crate::execute::routine::outcome::Outcome;
 use crate::execute::routine::postponed::Origin;
@@ -114,7 +114,81 @@ impl Dynamic {
     }
 }
 
+/// A query that only reads or locks, for a loop or a cursor.
+#[derive(Clone, Copy)]
+pub(super) enum Query<'q> {
+    Static(&'q Sql),
+    Dynamic(&'q Dynamic),
+}
+
+impl<'q> Query<'q> {
+    pub fn of_sql(sql: &'q Sql) -> Option<Self> {
+        is_query(&sql.statement).then_some(Self::Static(sql))
+    }
+
+    pub fn of_dynamic(dynamic: &'q Dynamic) -> Option<Self> {
+        matches!(dynamic.statements(), [only] if is_query(only)).then_some(Self::Dynamic(dynamic))
+    }
+}
+
+fn is_query(statement: &Statement) -> bool {
+    matches!(statement, Statement::Select(_)) && statement.writes().is_none()
+}
+
 impl Interpreter<'_, '_> {
+    /// Opens a query, between whose rows `code` may run. The rest is as in [`BetweenRows`].
+    pub(super) async fn open_query(
+        &mut self,
+        query: Query<'_>,
+        needed: Needed,
+        code: &str,
+        defers_errors: bool,
+    ) -> Result<Outcome, Failure> {
+        let (statement, text, site, variables) = match query {
+            Query::Static(it) => (
+                &*it.statement,
+                &it.text,
+                &self.sites[it.site],
+                &self.variables,
+            ),
+            Query::Dynamic(it) => (
+                &it.statements()[0],
+                &it.text,
+                &it.compiled.sites[0],
+                &it.variables,
+            ),
+        };
+        let (scope, firing) = (
+            (self.program, &self.variables[..], self.found),
+            self.nest.firing,
+        );
+        let collations = (self.nest.collation, &self.own_collations);
+        let bind = |other: Option<&Statement>, names: &Namespace| {
+            let environment = match query {
+                Query::Static(sql) => environment_of(sql, scope, firing, collations),
+                Query::Dynamic(dynamic) => dynamic.environment(firing),
+            };
+            let mut bound = binder::bind_in(other.unwrap_or(statement), names, environment)?;
+            bound.between_rows = Some(BetweenRows {
+                code: code.into(),
+                defers_errors,
+            });
+            Ok(bound)
+        };
+        // A plan that defers errors is slower, and so is not kept.
+        let own_site = Site::default();
+        let source = Source {
+            statement: Some(statement),
+            site: if defers_errors { &own_site } else { site },
+            variables,
+            bind: &bind,
+            wanted: usize::MAX,
+            needed,
+        };
+        (self.nest.run(source).await)
+            .map_err(|it| in_context(it, format!("SQL statement \"{text}\"")))
+    }
+
     pub(super) async fn run_sql(&mut self, sql: &Sql, wanted: usize) -> Result<Outcome, Failure> {
         self.run_sql_for(sql, wanted, Needed::Now).await
     }

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
-use base::HashMap;
+use base::{HashMap, Key};
 use bytes::Bytes;
 use tokio::sync::{Mutex, OnceCell};
 use types::Value;
@@ -67,6 +67,8 @@ struct Seldom {
     /// The rows of system relations, by OID.
     described: Shared<u32, OnceCell<Rc<pg_catalog::Rows>>>,
     oracle_time: OnceCell<base::Timestamp>,
+    /// If they are wanted, the keys of each row that its locking clause has given, in order.
+    locked_rows: RefCell<Option<Vec<Vec<Key>>>>,
 }
 
 impl Kept {
@@ -77,6 +79,24 @@ impl Kept {
     /// What `ledgerline.now()` gives.
     pub fn oracle_time(&self) -> &OnceCell<base::Timestamp> {
         &self.seldom().oracle_time
+    }
+
+    /// Has [`note_locked_rows`](Self::note_locked_rows) keep what it is told.
+    pub fn want_locked_rows(&self) {
+        self.seldom().locked_rows.replace(Some(Vec::new()));
+    }
+
+    /// Each of `rows` has a key for each table that is locked.
+    pub fn note_locked_rows(&self, rows: impl Iterator<Item = Vec<Key>>) {
+        if let Some(seldom) = self.seldom.get()
+            && let Some(all) = &mut *seldom.locked_rows.borrow_mut()
+        {
+            all.extend(rows);
+        }
+    }
+
+    pub fn take_locked_rows(&self) -> Option<Vec<Vec<Key>>> {
+        self.seldom.get()?.locked_rows.take()
     }
 
     pub fn answer(&self, subquery: usize) -> Rc<OnceCell<Rc<Answer>>> {

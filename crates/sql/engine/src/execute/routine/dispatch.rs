@@ -8,7 +8,7 @@ use std::rc::{Rc, Weak};
 
 use coordinator::Txn;
 use parser::ast::Statement;
-use planner::{Node, Root};
+use planner::{Node, Operator, Root};
 use types::SqlError;
 
 use super::outcome::Outcome;
@@ -64,14 +64,14 @@ impl<'a> Nest<'a> {
             {
                 return Box::pin(self.start_reading((plan, query), parameters)).await;
             }
+            (Root::Query(query), _) if source.needed == Needed::ByLoop => {
+                Box::pin(self.read_for_loop((plan, query), parameters, &mut sink)).await?
+            }
             (root, _) => {
                 let run = self.run_of(plan, parameters)(self.txn);
-                let cx = Context::new(executor, session_state, &run, self.txn);
-                let tag = cx.run_up_to(source.wanted, root, &mut sink).await;
-                self.has_failed_reading_ahead = source.needed == Needed::ByLoop
-                    && plan.written.is_empty()
-                    && tag.as_ref().is_err_and(Failure::is_of_data);
-                tag?
+                Context::new(executor, session_state, &run, self.txn)
+                    .run_up_to(source.wanted, root, &mut sink)
+                    .await?
             }
         };
         if sink.rows.late.is_some() && source.needed.is_now() {
@@ -134,6 +134,29 @@ impl<'a> Nest<'a> {
         }
     }
 
+    /// Reads the whole query of a [loop](super::loop_rows).
+    async fn read_for_loop(
+        &mut self,
+        (plan, query): (&Permitted, &Node),
+        parameters: &Parameters,
+        sink: &mut Collector<'_>,
+    ) -> Result<CommandTag, Failure> {
+        let run = self.run_of(plan, parameters)(self.txn);
+        if gives_rows_as_locked(query) && !plan.plan_context.nests_effects() {
+            run.kept.want_locked_rows();
+        }
+        let cx = Context::new(self.executor, self.session_state, &run, self.txn);
+        let tag = cx.run_to_end(&plan.root, sink).await;
+        self.has_failed_reading_ahead =
+            plan.written.is_empty() && tag.as_ref().is_err_and(Failure::is_of_data);
+        // An OFFSET leaves out the first.
+        sink.rows.locked = run.kept.take_locked_rows().and_then(|mut all| {
+            let left_out = all.len().checked_sub(sink.rows.as_slice().len())?;
+            Some(all.split_off(left_out).into())
+        });
+        tag
+    }
+
     async fn start_reading(
         &mut self,
         (plan, query): (&Permitted, &Node),
@@ -150,6 +173,17 @@ impl<'a> Nest<'a> {
             tag: CommandTag::Select(0),
             unread: Some(reading),
         })
+    }
+}
+
+/// Whether it has one locking clause, and gives that one's rows in their order.
+fn gives_rows_as_locked(query: &Node) -> bool {
+    match &query.operator {
+        Operator::Project(it) => gives_rows_as_locked(&it.input),
+        Operator::Limit(it) => it.ties.is_none() && gives_rows_as_locked(&it.input),
+        Operator::Lock(it) => !it.input.has_effects,
+        Operator::Read(it) => it.lock.is_some(),
+        _ => false,
     }
 }
 

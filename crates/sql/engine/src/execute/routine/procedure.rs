@@ -197,6 +197,7 @@ impl Nest<'_> {
             true => (session_state.before_commit(executor, Some(self.txn.live_mut()?))).await?,
             false => session_state.calls.close_cursors(),
         }
+        session_state.watches.borrow_mut().clear();
         // The session must have some transaction, whatever becomes of this one.
         let ended = std::mem::replace(
             self.txn.live_mut()?,

@@ -112,6 +112,15 @@ impl Locking {
             }
             rows = locked;
         }
+        let keys_of = |row: &Row| {
+            let homes = self
+                .lock
+                .targets
+                .iter()
+                .filter_map(|it| locate(it, row).ok());
+            homes.map(|(_, key)| key).collect()
+        };
+        cx.run.kept.note_locked_rows(rows.iter().map(keys_of));
         Ok(rows)
     }
 
@@ -303,6 +312,11 @@ pub async fn lock_rows(
     refuse_if_read_only(cx)?;
     let request = (lock, read.locks_for_write);
     let written = lock_keys(cx, &read.table, keys, request, None).await?;
+    let locked = keys
+        .iter()
+        .zip(&written)
+        .filter(|(_, it)| it.row().is_some());
+    (cx.run.kept).note_locked_rows(locked.map(|(key, _)| vec![key.clone()]));
     Ok(written.iter().map(|it| it.row().cloned()).collect())
 }
 

@@ -177,11 +177,11 @@ impl<'i> Interpreter<'i, '_> {
         &mut self,
         it: &'i Loop,
         targets: &[Target],
-        outcome: Outcome,
+        mut outcome: Outcome,
     ) -> Ending<'i> {
         let fields = ValueType::of_rows(super::cursors::columns_of(&outcome)?);
         let prefetches = self.is_atomic && !matches!(it.over, Over::Cursor { .. });
-        let mut rest = (outcome.unread).map(|reading| self.nest.loop_over(reading, prefetches));
+        let mut rest = self.nest.loop_over(&mut outcome, prefetches);
         let (mut rows, mut has_rows) = (outcome.rows, false);
         loop {
             if let Some(rest) = &mut rest {

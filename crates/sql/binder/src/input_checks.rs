@@ -76,6 +76,6 @@ impl Scope<'_> {
     }
 }
 
-fn has_parameter(expr: &Expr) -> bool {
+pub(crate) fn has_parameter(expr: &Expr) -> bool {
     matches!(expr, Expr::Parameter(_)) || expr.operands().iter().any(has_parameter)
 }

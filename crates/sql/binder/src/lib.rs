@@ -61,8 +61,8 @@ pub use routine::{
 };
 pub use type_name::{named_type, parameter_type};
 pub use write::{
-    Choice, Deed, Insertion, Load, Merging, OnConflict, Resolution, Write, WriteKind, assignment,
-    constraints_to_set, stored_in,
+    Choice, Deed, Insertion, Load, Merging, OnConflict, ProvisionalArbiter, Resolution, Write,
+    WriteKind, assignment, constraints_to_set, no_arbiter, stored_in,
 };
 
 use algebra::{Nested, Relation};

@@ -106,6 +106,12 @@ impl Resolver {
         self.router(table).is_none() || self.names.catalog.covers_partitions(table, index)
     }
 
+    /// One of a table's indexes, and its copies in the table's partitions.
+    pub fn with_copies(&self, table: &catalog::Table, index: Oid) -> Vec<Oid> {
+        let copies = self.names.catalog.copies_of(table, index).into_iter();
+        copies.map(|(_, copy)| copy).chain([index]).collect()
+    }
+
     /// A statement does not rest on these: a change to one gives the table a new version, if it matters.
     pub fn routines_run_by_write(
         &self,

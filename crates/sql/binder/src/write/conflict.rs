@@ -2,10 +2,11 @@
 
 use catalog::{BoundName, Index, IndexState, Oid, Privileges, Table};
 use parser::ast::{self, Arbiter, Expression};
-use types::{Expr, Operation, SqlError, SqlState};
+use types::{Expr, Operation, SqlError, SqlState, Value};
 
 use super::subject::Subject;
 use crate::Bound;
+use crate::input_checks::has_parameter;
 use crate::query::Views;
 use crate::scope::{Clause, Scope};
 
@@ -13,10 +14,31 @@ use crate::scope::{Clause, Scope};
 pub struct OnConflict {
     /// Unique indexes, in the table's order.
     pub arbiters: Vec<Oid>,
+    /// Those of the arbiters that have a say only for some values of the parameters.
+    pub provisional: Vec<ProvisionalArbiter>,
     /// Whether it names none, and so means a partition's own too.
     pub is_for_any_index: bool,
     /// `None` for DO NOTHING.
     pub resolution: Option<Resolution>,
+}
+
+/// A partial index whose predicate the conflict target's `WHERE` may repeat, once its parameters are known.
+/// PostgreSQL finds such an index when it plans with their values.
+#[derive(Clone)]
+pub struct ProvisionalArbiter {
+    /// The index, and its copies in any partitions.
+    pub indexes: Vec<Oid>,
+    /// The conditions of its predicate that are not repeated as they stand.
+    unmatched: Vec<Expr>,
+    /// The conditions of the `WHERE` that have parameters.
+    given: Vec<Expr>,
+}
+
+impl ProvisionalArbiter {
+    pub fn has_say(&self, parameters: &[Value]) -> bool {
+        let given = Vec::from_iter(self.given.iter().map(|it| it.folded(parameters)));
+        (self.unmatched.iter()).all(|wanted| given.iter().any(|it| is_same_test(it, wanted)))
+    }
 }
 
 /// Its expressions read the existing row followed by the one that was proposed.
@@ -41,6 +63,7 @@ impl Scope<'_> {
         let unique = (table.all_indexes()).filter(|it| it.is_unique() && it.is_complete());
         let unique =
             Vec::from_iter(unique.filter(|it| self.resolver.covers_partitions(table, it.oid)));
+        let mut provisional = Vec::new();
         let arbiters = match &clause.arbiter {
             // An index that is being built already refuses the duplicates that it has entries for.
             Arbiter::All => (table.all_indexes())
@@ -57,12 +80,15 @@ impl Scope<'_> {
                 vec![index]
             }
             Arbiter::Inferred(keys, predicate) => {
-                self.infer_arbiters(unique.into_iter(), keys, predicate)?
+                let arbiters;
+                (arbiters, provisional) = self.infer_arbiters(table, unique, keys, predicate)?;
+                arbiters
             }
         };
         let resolution = clause.resolution.as_ref();
         Ok(OnConflict {
             arbiters,
+            provisional,
             is_for_any_index: matches!(clause.arbiter, Arbiter::All),
             resolution: (resolution.map(|it| self.resolution(it, subject))).transpose()?,
         })
@@ -85,12 +111,14 @@ impl Scope<'_> {
         name
     }
 
-    fn infer_arbiters<'t>(
+    /// All the indexes that may have a say, and those of them that are provisional.
+    fn infer_arbiters(
         &mut self,
-        unique: impl Iterator<Item = &'t Index>,
+        table: &Table,
+        unique: Vec<&Index>,
         keys: &[Expression],
         predicate: &Option<Expression>,
-    ) -> Bound<Vec<Oid>> {
+    ) -> Bound<(Vec<Oid>, Vec<ProvisionalArbiter>)> {
         self.enter(Clause::Plain("index expressions"));
         let mut wanted = Vec::new();
         for key in keys {
@@ -98,26 +126,41 @@ impl Scope<'_> {
             wanted.push(self.settle(key)?.0.as_written());
         }
         let predicate = self.filter(predicate.as_ref())?;
-        let known: Vec<_> = predicate.iter().flat_map(conjuncts).collect();
-        let suits = |index: &&Index| {
+        let known = Vec::from_iter(predicate.iter().flat_map(conjuncts).map(Expr::as_written));
+        let given = known.iter().filter(|it| it.is_pure() && has_parameter(it));
+        let given = Vec::from_iter(given.cloned());
+        let has_keys = |index: &&Index| {
             let keys = Vec::from_iter(index.keys.iter().map(|key| key.value.as_written()));
-            let mut conditions = index.predicate.iter().flat_map(conjuncts);
-            keys.iter().all(|key| wanted.contains(key))
-                && wanted.iter().all(|it| keys.contains(it))
-                && conditions.all(|it| {
-                    known
-                        .iter()
-                        .any(|known| is_same_test(&known.as_written(), &it.as_written()))
-                })
+            keys.iter().all(|key| wanted.contains(key)) && wanted.iter().all(|it| keys.contains(it))
         };
-        let arbiters: Vec<_> = unique.filter(suits).map(|index| index.oid).collect();
+        let (mut arbiters, mut provisional) = (Vec::new(), Vec::new());
+        for index in unique.into_iter().filter(has_keys) {
+            let conditions = index
+                .predicate
+                .iter()
+                .flat_map(conjuncts)
+                .map(Expr::as_written);
+            let unmatched =
+                conditions.filter(|it| !known.iter().any(|known| is_same_test(known, it)));
+            let unmatched = Vec::from_iter(unmatched.map(|it| it.folded(&[])));
+            if unmatched.is_empty() {
+                arbiters.push(index.oid);
+            } else if !given.is_empty() {
+                arbiters.push(index.oid);
+                provisional.push(ProvisionalArbiter {
+                    indexes: self.resolver.with_copies(table, index.oid),
+                    unmatched,
+                    given: given.clone(),
+                });
+            }
+        }
         if arbiters.is_empty() && self.needs_arbiter() {
             return Err(no_arbiter());
         }
         if let Some(choices) = &mut self.choices {
             choices.lacks_an_arbiter |= arbiters.is_empty();
         }
-        Ok(arbiters)
+        Ok((arbiters, provisional))
     }
 
     fn resolution(&mut self, written: &ast::Resolution, subject: &Subject) -> Bound<Resolution> {

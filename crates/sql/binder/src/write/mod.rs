@@ -8,8 +8,6 @@ mod merge;
 mod rules;
 mod subject;
 
-pub(crate) use conflict::no_arbiter;
-
 use std::rc::Rc;
 
 use catalog::Table;
@@ -17,7 +15,7 @@ use parser::ast::Output;
 use types::{Assignment, Expr};
 
 pub use change::{assignment, stored_in};
-pub use conflict::{OnConflict, Resolution};
+pub use conflict::{OnConflict, ProvisionalArbiter, Resolution, no_arbiter};
 pub use constraints::constraints_to_set;
 pub use insert::{Insertion, Load};
 pub use merge::{Deed, Merging};

@@ -258,10 +258,11 @@ impl Follower<'_> {
         rows: &mut [Proposal<'w>],
     ) -> Result<(), Unexpected> {
         let mut batch = Batch::default();
+        let idle = upsert.idle_arbiters(self.parameters)?;
         let turns = rows.iter().map(|(new, _)| new.home.arbiters.len()).max();
         for turn in 0..turns.unwrap_or(0) {
             for (new, claimed) in rows.iter_mut() {
-                if let Some(claim) = (ChangeBuilder { write }).claim(upsert, turn, new)? {
+                if let Some(claim) = (ChangeBuilder { write }).claim(upsert, &idle, turn, new)? {
                     claimed.push(claim.key.clone());
                     batch.add(0, claim.key, claim.change);
                 }

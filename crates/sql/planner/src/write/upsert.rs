@@ -11,6 +11,7 @@ use super::NewRow;
 pub struct Upsert {
     /// The unique indexes that have a say, in order. `None` is the primary key.
     pub arbiters: Vec<Option<Index>>,
+    provisional: Vec<binder::ProvisionalArbiter>,
     pub(super) is_for_any_index: bool,
     /// `None` for DO NOTHING.
     pub resolution: Option<Resolution>,
@@ -24,8 +25,21 @@ impl Upsert {
         let arbiter = |oid| table.indexes.iter().find(|it| it.oid == oid).cloned();
         Self {
             arbiters: clause.arbiters.into_iter().map(arbiter).collect(),
+            provisional: clause.provisional,
             is_for_any_index: clause.is_for_any_index,
             resolution: clause.resolution,
+        }
+    }
+
+    /// The indexes among the arbiters that have no say with these parameters. Fails if none has.
+    pub fn idle_arbiters(
+        &self,
+        parameters: &[types::Value],
+    ) -> Result<Vec<catalog::Oid>, SqlError> {
+        let idle = Vec::from_iter(self.provisional.iter().filter(|it| !it.has_say(parameters)));
+        match !idle.is_empty() && idle.len() == self.arbiters.len() {
+            true => Err(binder::no_arbiter()),
+            false => Ok(idle.into_iter().flat_map(|it| it.indexes.clone()).collect()),
         }
     }
 

@@ -56,16 +56,20 @@ impl<'a> ChangeBuilder<'a> {
     }
 
     /// The claim of a proposed row in the unique index at this `turn` among its table's arbiters. `None`
-    /// if there is no such index, or the row can meet no other in it.
+    /// if there is no such index, or it is one of the [`idle`](Upsert::idle_arbiters) ones, or the row can meet no other in it.
     pub fn claim(
         self,
         upsert: &Upsert,
+        idle: &[catalog::Oid],
         turn: usize,
         proposed: &Admitted<'a>,
     ) -> Result<Option<Claim<'a>>, SqlError> {
         let Some(arbiter) = proposed.home.arbiters.get(turn).map(Option::as_ref) else {
             return Ok(None);
         };
+        if arbiter.is_some_and(|it| idle.contains(&it.oid)) {
+            return Ok(None);
+        }
         let claim = Upsert::claim(proposed.home.target, arbiter, &proposed.row)?;
         // A row that is found by its primary key is locked at once, if it is to be updated.
         let is_to_lock = arbiter.is_none() && upsert.resolution.is_some();

@@ -16,7 +16,13 @@ impl<S: RowSink> Writer<'_, '_, S> {
     pub(super) async fn insert(&mut self, insert: &Insert) -> Result<(), Failure> {
         let listed = match &insert.given {
             Given::Listed(listed) => listed,
-            Given::Found(query) => return Box::pin(self.insert_found(insert, query)).await,
+            Given::Found(query) => {
+                // It must have an arbiter even if it has no rows.
+                if let Some(upsert) = &insert.upsert {
+                    upsert.idle_arbiters(self.parameters)?;
+                }
+                return Box::pin(self.insert_found(insert, query)).await;
+            }
         };
         let (mut rows, mut bytes) = (
             Vec::with_capacity(listed.len().min(self.cx.batch_rows())),

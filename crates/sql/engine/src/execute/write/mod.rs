@@ -221,6 +221,8 @@ struct Writer<'a, 'c, S> {
     count: u64,
     superseded: Superseded,
     moves: Option<Box<moves::Moves>>,
+    /// See [`planner::Upsert::idle_arbiters`].
+    idle_arbiters: Vec<catalog::Oid>,
 }
 
 impl<'a, 'c, S: RowSink> Writer<'a, 'c, S> {
@@ -241,6 +243,7 @@ impl<'a, 'c, S: RowSink> Writer<'a, 'c, S> {
             pace: Pace::default(),
             count: 0,
             moves: None,
+            idle_arbiters: Vec::new(),
             superseded: Superseded::default(),
         }
     }

@@ -57,6 +57,7 @@ type Outcomes = Vec<(usize, Row)>;
 
 impl<'a, S: RowSink> Writer<'a, '_, S> {
     pub(super) async fn upsert(&mut self, upsert: &Upsert, rows: Vec<Row>) -> Result<(), Failure> {
+        self.idle_arbiters = upsert.idle_arbiters(self.parameters)?;
         let expected = self.cx.txn().await.write_set().map(WriteSet::upserts);
         if let (Some(each), Some(Upserts::Update)) = (&self.write.blind_method, expected) {
             for values in rows {
@@ -200,7 +201,9 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
                 arbiter,
                 key,
                 change,
-            }) = self.builder().claim(upsert, turn, &proposal.new)?
+            }) = self
+                .builder()
+                .claim(upsert, &self.idle_arbiters, turn, &proposal.new)?
             else {
                 continue;
             };

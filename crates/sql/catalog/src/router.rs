@@ -9,7 +9,7 @@ use std::rc::Rc;
 use base::Key;
 use types::{Expr, Operation, SqlError, SqlState, Value};
 
-use crate::{Catalog, Oid, Presence, Table};
+use crate::{Catalog, Constraint, ForeignKey, Index, IndexKey, Oid, Presence, Table};
 
 pub struct Router {
     top: Fork,
@@ -100,6 +100,66 @@ impl Catalog {
     ) -> impl Iterator<Item = &'a Rc<Table>> {
         let below = (table.partitioning.iter()).flat_map(|_| self.descendants(table.oid));
         [table].into_iter().chain(below)
+    }
+
+    /// `table`, and then the tables of which it is a partition, the nearest first.
+    pub fn with_ancestors<'a>(&'a self, table: &'a Table) -> impl Iterator<Item = &'a Table> {
+        let parent = |it: &&Table| Some(&**self.table(it.partition.as_ref()?.parent)?);
+        std::iter::successors(Some(table), parent)
+    }
+
+    /// The foreign keys that may refer to rows of `table`: its own [referrers](Self::referrers), and its ancestors'.
+    pub fn referrers_of_rows<'a>(
+        &'a self,
+        table: &'a Table,
+    ) -> impl Iterator<Item = (&'a Rc<Table>, &'a Constraint, &'a ForeignKey)> {
+        (self.with_ancestors(table)).flat_map(|it| self.referrers(it.oid))
+    }
+
+    /// `key`, as if it referred to just `table`, which is its parent or a descendant of that.
+    pub fn narrowed_to(&self, key: &ForeignKey, table: &Table) -> ForeignKey {
+        let Some(partition) = table.partition.as_ref().filter(|_| table.oid != key.parent) else {
+            return key.clone();
+        };
+        let above = self.table(partition.parent).expect("references are whole");
+        let (key, places) = (self.narrowed_to(key, above), above.positions_in(table));
+        ForeignKey {
+            parent: table.oid,
+            parent_columns: key
+                .parent_columns
+                .iter()
+                .filter_map(|at| places[*at])
+                .collect(),
+            parent_index: (partition.copy_of(key.parent_index))
+                .expect("the index covers all partitions"),
+            ..key
+        }
+    }
+
+    /// The partition of `table` that would have the row with these `values` in the unique `index`, and its copy
+    /// of that index. If none would, it is the partitioned table at which the search ends, which stores nothing.
+    pub fn home_of_key<'a>(
+        &'a self,
+        table: &'a Rc<Table>,
+        index: &'a Index,
+        values: &[&Value],
+    ) -> (&'a Rc<Table>, &'a Index) {
+        let below = || {
+            let partitioning = table.partitioning.as_ref()?;
+            // A unique index has all the partition keys among its own.
+            let place = |key: &IndexKey| index.keys.iter().position(|it| it.value == key.value);
+            let keys = partitioning
+                .keys
+                .iter()
+                .map(|key| Some(values[place(key)?].clone()));
+            let place = partitioning
+                .place_for(&keys.collect::<Option<Vec<_>>>()?)
+                .ok()??;
+            let partition = self.table(partitioning.partitions[place].1)?;
+            let copy = partition.index(partition.partition.as_ref()?.copy_of(index.oid)?)?;
+            Some(self.home_of_key(partition, copy, values))
+        };
+        below().unwrap_or((table, index))
     }
 
     /// The counterparts that its descendants have of one of a table's indexes, constraints or triggers.

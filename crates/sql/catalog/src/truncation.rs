@@ -44,7 +44,7 @@ impl Catalog {
                 let mut partitions = Vec::from_iter(self.partitions_of(table));
                 partitions.sort_by_key(|it| it.oid);
                 tree.extend(partitions.into_iter().map(|it| (it, Reached::AsPartition)));
-                let children = self.referrers(table.oid).filter(|_| cascades);
+                let children = self.referrers_of_rows(table).filter(|_| cascades);
                 ahead.extend(children.map(|it| (it.0, Reached::ByCascade)));
             }
         }

@@ -290,7 +290,9 @@ impl Editor<'_> {
             let keys = new.into_iter().flat_map(|new| new.foreign_keys());
             let added = keys.filter(|(it, _)| before.constraint(it.oid).is_none());
             if !base::planted!("tell-no-parent-of-a-new-child") {
-                fenced.extend(added.map(|(_, key)| key.parent));
+                let parents = added.filter_map(|(_, key)| self.catalog().table(key.parent));
+                let stores = parents.flat_map(|it| self.catalog().with_descendants(it));
+                fenced.extend(stores.map(|it| it.oid));
             }
         }
         fenced.retain(|oid| before.table(*oid).is_some());

@@ -39,9 +39,6 @@ impl Editor<'_> {
             ConstraintKind::ForeignKey(key) => {
                 self.check_may_stay_unvalidated(&table, constraint)?;
                 let key = self.foreign_key(&table, key)?;
-                if self.table(key.parent).partitioning.is_some() {
-                    return Err(super::partition::unreferable());
-                }
                 (Rule::ForeignKey(key.clone()), key.columns, "fkey")
             }
         };

@@ -259,6 +259,14 @@ impl List<'_> {
                         [Piece::Index(key.parent_index).of(key.parent)],
                         Tie::Blocks,
                     );
+                    let catalog = self.catalog;
+                    let parent = catalog.table(key.parent).into_iter();
+                    let copies = parent.flat_map(|it| catalog.copies_of(it, key.parent_index));
+                    self.add(
+                        part,
+                        copies.map(|(table, copy)| Piece::Index(copy).of(table.oid)),
+                        Tie::Blocks,
+                    );
                 }
                 Rule::PrimaryKey(_) | Rule::Unique(_) => {}
             }

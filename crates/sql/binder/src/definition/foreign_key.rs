@@ -1,8 +1,8 @@
 //! What a foreign key refers to, and whether it may.
 
 use catalog::{
-    Deferral, Extent, ForeignKey, Index, Object, Oid, Privileges, ReferentialAction, Rule, Source,
-    Table,
+    Catalog, Deferral, Extent, ForeignKey, Index, Object, Oid, Privileges, ReferentialAction, Rule,
+    Source, Table,
 };
 use parser::ast::definition as ast;
 use types::signature::{Coercion, coercion};
@@ -16,6 +16,10 @@ use crate::Bound;
 impl Editor<'_> {
     pub fn foreign_key(&self, child: &Table, key: &ast::ForeignKey) -> Bound<ForeignKey> {
         let parent = self.table_named(&key.parent)?;
+        if parent.partitioning.is_some() {
+            let feature = "a foreign key that refers to a partitioned table";
+            (self.names).require_version(base::ClusterVersion::V8, feature)?;
+        }
         let columns = positions(child, &key.columns)?;
         let mut set_on_delete = positions(child, &key.set_on_delete)?;
         let mut seen = std::collections::BTreeSet::new();
@@ -27,7 +31,7 @@ impl Editor<'_> {
             );
             return refuse(SqlState::INVALID_COLUMN_REFERENCE, message);
         }
-        let (parent_columns, index) = referenced(&parent, &key.parent_columns)?;
+        let (parent_columns, index) = referenced(&parent, &key.parent_columns, self.catalog())?;
         for &position in &parent_columns {
             let column = Extent::Column(parent.columns[position].number);
             (self.rights()).require(
@@ -81,10 +85,15 @@ fn positions(table: &Table, names: &[String]) -> Bound<Vec<usize>> {
 }
 
 /// The named columns, or else the primary key's, and the index that keeps them unique.
-fn referenced<'a>(parent: &'a Table, names: &[String]) -> Bound<(Vec<usize>, &'a Index)> {
+fn referenced<'a>(
+    parent: &'a Table,
+    names: &[String],
+    catalog: &Catalog,
+) -> Bound<(Vec<usize>, &'a Index)> {
     let name = &parent.name;
+    let is_valid = |index: &&Index| catalog.covers_partitions(parent, index.oid);
     if names.is_empty() {
-        let Some(index) = &parent.primary_index else {
+        let Some(index) = parent.primary_index.as_ref().filter(is_valid) else {
             let message = format!("there is no primary key for referenced table \"{name}\"");
             return refuse(SqlState::UNDEFINED_OBJECT, message);
         };
@@ -104,7 +113,7 @@ fn referenced<'a>(parent: &'a Table, names: &[String]) -> Bound<(Vec<usize>, &'a
             && index.keys.iter().all(|key| key.is_column_of(parent))
             && index.columns().map(sorted) == Some(sorted(columns.clone()))
     };
-    match parent.all_indexes().find(keeps) {
+    match parent.all_indexes().filter(is_valid).find(keeps) {
         Some(index) => Ok((columns, index)),
         None => {
             let message = format!(

@@ -44,7 +44,7 @@ impl Editor<'_> {
             if reached == Reached::ByCascade {
                 (self.notices).push(format!("truncate cascades to table \"{}\"", table.name));
             }
-            let mut children = catalog.referrers(table.oid);
+            let mut children = catalog.referrers_of_rows(table);
             if let Some((child, ..)) = children.find(|it| !tables.contains(&it.0.oid)) {
                 return Err(still_referenced(&table.name, &child.name));
             }

@@ -67,7 +67,8 @@ impl Editor<'_> {
             .iter()
             .partition(|it| self.table(**it).on_commit == OnCommit::Drop);
         for oid in emptied {
-            if (self.catalog().referrers(oid)).any(|(it, ..)| it.on_commit != OnCommit::DeleteRows)
+            if (self.catalog().referrers_of_rows(&self.table(oid)))
+                .any(|(it, ..)| it.on_commit != OnCommit::DeleteRows)
             {
                 let message = "unsupported ON COMMIT and foreign key combination";
                 return refuse(SqlState::FEATURE_NOT_SUPPORTED, message);

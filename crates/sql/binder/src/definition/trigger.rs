@@ -162,7 +162,7 @@ impl Editor<'_> {
         for table in partitions.into_iter().map(Rc::as_ref).chain([table]) {
             let own = table.foreign_keys().map(|(constraint, _)| constraint.oid);
             let referring = catalog
-                .referrers(table.oid)
+                .referrers_of_rows(table)
                 .map(|(_, constraint, _)| constraint.oid);
             let keys = own.chain(referring).filter(|_| firing == Firing::Disabled);
             let disabled = Vec::from_iter(keys);

@@ -33,6 +33,12 @@ pub enum Work {
     Validate {
         constraint: Oid,
     },
+    /// Finds that a foreign key refers to no row of a partition that is being detached. `key` is
+    /// [narrowed](catalog::Catalog::narrowed_to) to that partition.
+    Unreferenced {
+        constraint: Oid,
+        key: ForeignKey,
+    },
     /// Checks every row against a domain's new constraint, by which `value` is guarded.
     Guard {
         table: Oid,

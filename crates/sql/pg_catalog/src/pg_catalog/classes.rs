@@ -149,7 +149,7 @@ pub fn has_triggers(mirror: &Mirror, class: Class<'_>) -> bool {
     (mirror.catalog().table_or_facade(class.oid())).is_some_and(|table| {
         !table.triggers.is_empty()
             || table.foreign_keys().next().is_some()
-            || mirror.catalog().referrers(table.oid).next().is_some()
+            || mirror.catalog().referrers_of_rows(table).next().is_some()
     })
 }
 

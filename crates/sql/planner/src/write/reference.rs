@@ -6,14 +6,19 @@
 //!
 //! If that index is not the primary key, the child first locks the parent's row too. The foreign key
 //! holds without that lock, which is there so that the child and a `FOR UPDATE` wait for each other.
+//!
+//! If the parent is partitioned, a child locks the key in the partition that would have it. The writers of a
+//! partition see the foreign key as if it referred to that partition alone.
 
 use std::cmp::Ordering;
 use std::rc::Rc;
 
-use base::{Key, TableId};
+use base::Key;
 use catalog::{Catalog, Constraint, ForeignKey, Index, Match, Oid, ReferentialAction, Table};
 use serde::{Deserialize, Serialize};
 use types::{Expr, SqlError, SqlState, Type, Value, key, row};
+
+const EFFORT_FOR_A_PARTITION: usize = 64;
 
 pub struct Reference {
     pub oid: Oid,
@@ -26,8 +31,14 @@ pub struct Reference {
     pub copies: Vec<Oid>,
     /// The child's columns, as values of the parent's types.
     pub(super) referring: Vec<Expr>,
-    /// Where the parent's keys are, and which of the values comes at each place in one.
-    index: (TableId, Vec<usize>),
+    /// The table that the constraint names: `parent`, or an ancestor of that.
+    pub(super) declared_parent: Oid,
+    /// Whether the index that is referred to is not the primary key, in `parent` or any of its partitions.
+    pub is_to_secondary_index: bool,
+    /// Which of the values comes at each place in a key of that index.
+    places: Vec<usize>,
+    /// Present if `parent` is partitioned.
+    catalog: Option<Rc<Catalog>>,
 }
 
 /// Values that no child may refer to unless a parent has them.
@@ -61,8 +72,22 @@ pub struct Departure {
 
 impl Reference {
     /// `None` unless `constraint`, which is one of `child`'s, is a foreign key.
-    pub fn new(child: &Rc<Table>, constraint: &Constraint, catalog: &Catalog) -> Option<Self> {
-        let key = constraint.foreign_key()?;
+    pub fn new(child: &Rc<Table>, constraint: &Constraint, catalog: &Rc<Catalog>) -> Option<Self> {
+        Self::narrowed(
+            child,
+            constraint,
+            constraint.foreign_key()?.clone(),
+            catalog,
+        )
+    }
+
+    /// The same, with `key` [narrowed](Catalog::narrowed_to) from the constraint's own.
+    pub fn narrowed(
+        child: &Rc<Table>,
+        constraint: &Constraint,
+        key: ForeignKey,
+        catalog: &Rc<Catalog>,
+    ) -> Option<Self> {
         // A key that did not resolve must fail its statement, and never go unchecked.
         let parent = catalog.table(key.parent).expect("references are whole");
         let index = (parent.index(key.parent_index)).expect("references are whole");
@@ -80,10 +105,14 @@ impl Reference {
                 let (from, to) = (child.columns[*own].ty, parent.columns[*its].ty);
                 comparable(Expr::Column(*own), from, to)
             });
+        let mut indexes = catalog.copies_of(parent, index.oid);
+        indexes.push((parent, index.oid));
+        base::effort::progress(EFFORT_FOR_A_PARTITION * indexes.len());
+        let is_secondary =
+            |(table, oid): &(&Rc<Table>, Oid)| table.indexes.iter().any(|it| it.oid == *oid);
         Some(Self {
             oid: constraint.oid,
             name: constraint.name.clone(),
-            key: key.clone(),
             is_validated: constraint.is_validated,
             child: child.clone(),
             parent: parent.clone(),
@@ -91,16 +120,27 @@ impl Reference {
                 .map(|it| it.1)
                 .collect(),
             referring: referring.collect(),
-            index: (
-                index.id,
-                places.map(|it| it.expect("they are its columns")).collect(),
-            ),
+            declared_parent: constraint.foreign_key()?.parent,
+            is_to_secondary_index: indexes.iter().any(is_secondary),
+            places: places.map(|it| it.expect("they are its columns")).collect(),
+            catalog: parent.partitioning.as_ref().map(|_| catalog.clone()),
+            key,
         })
     }
 
-    /// The index that is referred to, unless it is the primary key.
-    pub fn secondary_index(&self) -> Option<&Index> {
-        (self.parent.indexes.iter()).find(|it| it.oid == self.key.parent_index)
+    /// The table that would store a parent with these values, and its index that is referred to.
+    pub fn home_of(&self, values: &[Value]) -> (&Rc<Table>, &Index) {
+        let index = (self.parent.index(self.key.parent_index)).expect("references are whole");
+        let Some(catalog) = &self.catalog else {
+            return (&self.parent, index);
+        };
+        let keys = Vec::from_iter(self.places.iter().map(|&place| &values[place]));
+        catalog.home_of_key(&self.parent, index, &keys)
+    }
+
+    /// Whether it is declared on a table of which `parent` is only a partition.
+    pub(super) fn is_to_an_ancestor(&self) -> bool {
+        self.declared_parent != self.parent.oid
     }
 
     /// Whether a child that is given its parent's new values could keep its old ones: its column
@@ -149,10 +189,10 @@ impl Reference {
     }
 
     pub fn link(self: &Rc<Self>, values: Vec<Value>, end: End) -> Link {
-        let (index, places) = &self.index;
+        let (_, index) = self.home_of(&values);
         Link {
             reference: self.clone(),
-            parent_key: key::encode(*index, places.iter().map(|&place| &values[place])),
+            parent_key: key::encode(index.id, self.places.iter().map(|&place| &values[place])),
             values,
             end,
             may_dangle: false,

@@ -12,7 +12,7 @@ use catalog::{
     TriggerEvent,
 };
 use protocol::Change;
-use types::{Expr, Field, Record, SqlError, Value, Vintage};
+use types::{Expr, Field, Record, SqlError, SqlState, Value, Vintage};
 
 use super::{Batch, Departure, KeyChanges, Link, Reference, RowEvent};
 
@@ -71,11 +71,13 @@ impl Target {
         let parents = (table.foreign_keys())
             .filter(|(constraint, _)| table.enforces(constraint.oid, role))
             .filter_map(|(constraint, _)| Reference::new(table, constraint, catalog));
-        let children = (catalog.referrers(table.oid))
+        let children = (catalog.referrers_of_rows(table))
             // A partition's rows are seen to by way of the table on which the key was declared.
             .filter(|(child, constraint, _)| !child.inherits(constraint.oid))
             .filter(|(_, constraint, _)| table.enforces(constraint.oid, role))
-            .filter_map(|(child, constraint, _)| Reference::new(child, constraint, catalog));
+            .filter_map(|(child, constraint, key)| {
+                Reference::narrowed(child, constraint, catalog.narrowed_to(key, table), catalog)
+            });
         let mut children = Vec::from_iter(children.map(Rc::new));
         children.sort_by_key(|it| it.oid);
         Self {
@@ -119,13 +121,14 @@ impl Target {
 
     /// Its table, and those in which a new row may lock a parent.
     pub(crate) fn with_parents(&self) -> Vec<Rc<Table>> {
-        let parents = self.parents.iter().map(|it| it.parent.clone());
+        let parents =
+            (self.parents.iter()).flat_map(|it| self.catalog.with_descendants(&it.parent).cloned());
         [self.table.clone()].into_iter().chain(parents).collect()
     }
 
     /// Whether a row that is given a parent must read an index to find that parent's row.
     pub(crate) fn looks_up_parents(&self) -> bool {
-        self.parents.iter().any(|it| it.secondary_index().is_some())
+        self.parents.iter().any(|it| it.is_to_secondary_index)
     }
 
     /// Its table, those to which the actions of foreign keys may lead, and all of their parents and
@@ -140,8 +143,15 @@ impl Target {
         let mut relatives = BTreeSet::from([self.table.oid]);
         let (mut written, mut unseen) = (relatives.clone(), vec![&self.table]);
         while let Some(table) = unseen.pop() {
-            relatives.extend(table.foreign_keys().map(|(_, key)| key.parent));
-            for (child, _, key) in catalog.referrers(table.oid) {
+            let parents = table
+                .foreign_keys()
+                .filter_map(|(_, key)| catalog.table(key.parent));
+            relatives.extend(
+                parents
+                    .flat_map(|it| catalog.with_descendants(it))
+                    .map(|it| it.oid),
+            );
+            for (child, _, key) in catalog.referrers_of_rows(table) {
                 for child in catalog.with_descendants(child) {
                     relatives.insert(child.oid);
                     if (acts(key.on_delete) || acts(key.on_update)) && written.insert(child.oid) {
@@ -330,6 +340,45 @@ impl Target {
     pub fn delete(&self, old: &[Value], effects: &mut Effects) -> Result<(), SqlError> {
         (effects.batch).add(0, self.table.key_of(old), Change::Put(None));
         self.follow_deletion(old, effects)
+    }
+
+    /// Deletes a locked row that an update of the table `named` is moving to another partition. To a foreign key
+    /// on an ancestor that is no deletion, so [`follow_move`](Self::follow_move) must come next.
+    pub fn move_out(
+        &self,
+        old: &[Value],
+        named: &Table,
+        effects: &mut Effects,
+    ) -> Result<(), SqlError> {
+        // The row may be leaving such a table too, and PostgreSQL does not work that out either.
+        let between =
+            (self.catalog.with_ancestors(&self.table).skip(1)).take_while(|it| it.oid != named.oid);
+        for ancestor in between {
+            if self
+                .children
+                .iter()
+                .any(|it| it.declared_parent == ancestor.oid)
+            {
+                let message = "cannot move tuple across partitions when a non-root ancestor of the source partition is directly referenced in a foreign key";
+                let hint = format!(
+                    "Consider defining the foreign key on table \"{}\".",
+                    named.name
+                );
+                return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message).with_hint(hint));
+            }
+        }
+        let earlier = effects.departures.len();
+        self.delete(old, effects)?;
+        let mut own = effects.departures.split_off(earlier);
+        own.retain(|it| !it.link.reference.is_to_an_ancestor());
+        effects.departures.extend(own);
+        Ok(())
+    }
+
+    /// `new` is the row that has moved out, as this table would store it, unless a trigger has kept it from arriving.
+    pub fn follow_move(&self, old: &[Value], new: Option<&[Value]>, effects: &mut Effects) {
+        let children = self.children.iter().filter(|it| it.is_to_an_ancestor());
+        (effects.departures).extend(children.filter_map(|child| child.departure(old, new)));
     }
 
     /// Sees to all but the row itself.

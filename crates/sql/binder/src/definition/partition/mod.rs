@@ -114,12 +114,7 @@ impl Editor<'_> {
             );
         }
         let catalog = self.catalog();
-        let level = |table: &Table| {
-            std::iter::successors(Some(table), |it| {
-                Some(&**catalog.table(it.partition.as_ref()?.parent)?)
-            })
-            .count()
-        };
+        let level = |table: &Table| catalog.with_ancestors(table).count();
         let below = catalog.descendants(child.oid);
         let levels = level(parent) + below.iter().map(|it| level(it)).max().unwrap_or(1);
         if catalog.descendants(parent.root()).len() + below.len() >= MAX_PARTITIONS
@@ -146,6 +141,13 @@ impl Editor<'_> {
                 self.table(parent).name
             );
             return refuse(SqlState::UNDEFINED_TABLE, message);
+        }
+        let (catalog, above) = (self.names.catalog.clone(), self.table(parent));
+        for (_, constraint, key) in catalog.referrers_of_rows(&above) {
+            self.work.push(super::Work::Unreferenced {
+                constraint: constraint.oid,
+                key: catalog.narrowed_to(key, &child),
+            });
         }
         for trigger in child.triggers.iter().filter(|it| child.inherits(it.oid)) {
             self.change_with_copies(&child, trigger.oid, |all, place| drop(all.remove(place)));
@@ -300,8 +302,4 @@ fn in_partition_key(column: &str, table: &Table) -> SqlError {
         table.name
     );
     SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message)
-}
-
-pub fn unreferable() -> SqlError {
-    SqlError::unsupported("a foreign key that refers to a partitioned table")
 }

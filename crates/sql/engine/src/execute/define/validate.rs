@@ -2,10 +2,10 @@
 
 use std::rc::Rc;
 
-use catalog::{Column, Constraint, Oid, Rule, Table};
+use catalog::{Column, Constraint, ForeignKey, Match, Oid, Rule, Table};
 use catalog_store::TableRows;
 use futures_util::{TryStreamExt, stream};
-use planner::Reference;
+use planner::{End, Link, Reference};
 use types::sequence::Position;
 use types::{Expr, Operation, SqlError, SqlState, Value, row};
 
@@ -166,7 +166,48 @@ impl Context<'_> {
         constraint: &Constraint,
     ) -> Result<(), Failure> {
         let reference = Reference::new(child, constraint, &self.run.catalog);
-        let reference = Rc::new(reference.expect("references are whole"));
+        let judge = |link: &Link, has_parent: bool| (!has_parent).then(|| link.violation());
+        self.look_up_parents(reference.expect("references are whole"), judge)
+            .await
+    }
+
+    /// Fails if a child refers to a row of the partition to which `key` has been narrowed.
+    pub(super) async fn validate_unreferenced(
+        &self,
+        constraint: Oid,
+        mut key: ForeignKey,
+    ) -> Result<(), Failure> {
+        let catalog = &self.run.catalog;
+        let (child, constraint) = catalog.constraint(constraint).expect("it is the catalog's");
+        // A key that is partly null refers to nothing, and may have been there before its constraint.
+        key.matching = Match::Simple;
+        let reference =
+            Reference::narrowed(child, constraint, key, catalog).expect("it is a foreign key");
+        let (partition, name) = (&reference.parent.name, &constraint.name);
+        let message = format!(
+            "removing partition \"{partition}\" violates foreign key constraint \"{name}\""
+        );
+        let judge = |link: &Link, has_parent: bool| {
+            has_parent.then(|| {
+                let mut error = Link {
+                    end: End::Parent,
+                    ..link.clone()
+                }
+                .violation();
+                error.message.clone_from(&message);
+                error
+            })
+        };
+        self.look_up_parents(reference, judge).await
+    }
+
+    /// Tells `judge` of each child's parent whether it exists, and fails with the first error that it gives.
+    async fn look_up_parents(
+        &self,
+        reference: Reference,
+        judge: impl Fn(&Link, bool) -> Option<SqlError>,
+    ) -> Result<(), Failure> {
+        let reference = Rc::new(reference);
         let is_null = |&column: &usize| Expr::Apply(Operation::IsNull, vec![Expr::Column(column)]);
         let is_blank = Expr::Apply(
             Operation::And,
@@ -174,7 +215,7 @@ impl Context<'_> {
         );
         let reader = self.run.reader()?;
         let filter = Expr::Apply(Operation::Not, vec![is_blank]);
-        let rows = TableRows::only(&reference.key.columns, reader, child, filter);
+        let rows = TableRows::only(&reference.key.columns, reader, &reference.child, filter);
         let pages = stream::try_unfold(rows, async |mut rows| {
             Ok(rows.next().await?.map(|page| (page, rows)))
         });
@@ -187,8 +228,9 @@ impl Context<'_> {
             links.dedup_by(|a, b| a.parent_key == b.parent_key);
             let keys: Vec<_> = links.iter().map(|it| it.parent_key.clone()).collect();
             self.breathe(rows.len());
-            match reader.get(&keys).await?.iter().position(Option::is_none) {
-                Some(orphan) => Err(links[orphan].violation().into()),
+            let mut parents = links.iter().zip(reader.get(&keys).await?);
+            match parents.find_map(|(link, parent)| judge(link, parent.is_some())) {
+                Some(error) => Err(error.into()),
                 None => Ok(()),
             }
         };

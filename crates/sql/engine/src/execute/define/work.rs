@@ -81,6 +81,9 @@ impl Context<'_> {
             }
             Work::Confine { table } => self.validate_bound(table_in(catalog, table)).await?,
             Work::Validate { constraint } => self.validate(constraint).await?,
+            Work::Unreferenced { constraint, key } => {
+                self.validate_unreferenced(constraint, key).await?
+            }
             Work::Carry { from, sequence } => {
                 let new = catalog.sequence(sequence).expect("it is the catalog's");
                 let origin = self.executor.position_of(&from).await?;

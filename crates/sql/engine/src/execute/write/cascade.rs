@@ -46,7 +46,7 @@ impl Context<'_> {
             }
             let catalog = &self.run.catalog;
             let children = (catalog.with_descendants(table))
-                .flat_map(|it| catalog.referrers(it.oid))
+                .flat_map(|it| catalog.referrers_of_rows(it))
                 .filter(|(child, constraint, _)| !child.inherits(constraint.oid))
                 .filter(|(_, _, key)| acts(key.on_delete) || acts(key.on_update));
             ahead.extend(children.map(|(child, ..)| (child, level + 1)));

@@ -334,7 +334,7 @@ fn lots_at(lots: &mut Peekable<IntoIter<(u64, Rc<Lot>)>>, firings: u64) -> Vec<R
 
 /// Leaves out the links whose foreign keys have been dropped, and adds those of each partition that has
 /// since been detached from a child.
-fn as_now_defined(catalog: &Catalog, lots: &[Rc<Lot>]) -> Vec<Link> {
+fn as_now_defined(catalog: &Rc<Catalog>, lots: &[Rc<Lot>]) -> Vec<Link> {
     let mut references = HashMap::default();
     let look_up = |then: &Reference| {
         let copies = then.copies.iter().filter_map(|it| catalog.constraint(*it));

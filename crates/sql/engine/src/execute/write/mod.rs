@@ -93,10 +93,7 @@ impl Context<'_> {
             Box::pin(self.send_round(table, rekeyed)).await?;
         }
         let (mut rounds, links) = batch.into_rounds();
-        if links
-            .iter()
-            .any(|it| it.reference.secondary_index().is_some())
-        {
+        if links.iter().any(|it| it.reference.is_to_secondary_index) {
             Box::pin(self.lock_parent_rows(&links)).await?;
         }
         let Some(first) = rounds.next() else {

@@ -191,13 +191,16 @@ impl Context<'_> {
     pub(super) async fn lock_parent_rows(&self, links: &[Link]) -> Result<(), Failure> {
         for alike in links.chunk_by(|a, b| a.reference.oid == b.reference.oid) {
             let (reference, mut locks) = (&alike[0].reference, Vec::new());
-            let Some(index) = reference.secondary_index() else {
+            if !reference.is_to_secondary_index {
                 continue;
-            };
+            }
             let keys = Vec::from_iter(alike.iter().map(|link| link.parent_key.clone()));
             let reader = self.run.reader()?.clone().detached();
-            for entry in reader.get(&keys).await?.into_iter().flatten() {
-                locks.push((reference.parent.owner_of(index, &entry)?, Change::KEY_SHARE));
+            for (link, entry) in alike.iter().zip(reader.get(&keys).await?) {
+                let (table, index) = reference.home_of(&link.values);
+                if let Some(entry) = entry.filter(|_| index.id != table.id) {
+                    locks.push((table.owner_of(index, &entry)?, Change::KEY_SHARE));
+                }
             }
             if !locks.is_empty() {
                 self.send_round(&reference.parent, locks).await?;

@@ -31,6 +31,14 @@ pub(super) struct Parked {
     arrivals: Arrivals,
 }
 
+/// Why a row leaves the table that stores it.
+#[derive(Clone, Copy)]
+enum Removal {
+    Deletion,
+    /// An update takes it to another partition.
+    Move,
+}
+
 impl<'a, S: RowSink> Writer<'a, '_, S> {
     /// The row that is to be inserted, unless a trigger has said to leave it out.
     pub(super) async fn admit_new(&self, values: Row) -> Result<Option<Admitted<'a>>, Failure> {
@@ -146,7 +154,7 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
             );
             return Err(error.with_detail(detail).into());
         }
-        if !self.delete_from(from, old).await? {
+        if !self.delete_from(from, old, Removal::Move).await? {
             return Ok(None);
         }
         // Whoever waits for the row must learn that it has moved, and has not been deleted.
@@ -159,7 +167,11 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
                 *value = (self.cx.evaluate_alone(&[column.default()], &[]).await?).remove(0);
             }
         }
-        let Some(moved) = self.admit_new(new).await? else {
+        let moved = self.admit_new(new).await?;
+        let successor =
+            (moved.as_ref()).map(|it| from.stored(it.home.named(it.row.values.clone())));
+        (from.target).follow_move(old, successor.as_deref(), &mut self.effects);
+        let Some(moved) = moved else {
             return Ok(None);
         };
         self.keep_from_other_writes(&moved.row)?;
@@ -177,10 +189,16 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
                 .is_some());
         }
         let home = self.write.home_of(old)?;
-        self.delete_from(home, &home.stored(old)).await
+        self.delete_from(home, &home.stored(old), Removal::Deletion)
+            .await
     }
 
-    async fn delete_from(&mut self, home: Home<'_>, old: &[Value]) -> Result<bool, Failure> {
+    async fn delete_from(
+        &mut self,
+        home: Home<'_>,
+        old: &[Value],
+        removal: Removal,
+    ) -> Result<bool, Failure> {
         self.refuse_if_changed(home, old, "deleted")?;
         if self.is_reentrant() && !Box::pin(self.fire_before(home, Some(old), None, &[])).await? {
             self.cx.untouch(&home.table().key_of(old));
@@ -188,7 +206,10 @@ impl<'a, S: RowSink> Writer<'a, '_, S> {
         }
         self.refuse_if_changed(home, old, "deleted")?;
         self.supersede(home, old)?;
-        home.target.delete(old, &mut self.effects)?;
+        match removal {
+            Removal::Deletion => home.target.delete(old, &mut self.effects)?,
+            Removal::Move => home.target.move_out(old, self.table(), &mut self.effects)?,
+        }
         let change = RowChange {
             old: Some(old),
             new: None,

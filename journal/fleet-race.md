@@ -90,3 +90,32 @@ Written before any machine was borrowed. On three sets of machines, coordinators
 1. Do the same 64 cores, as 16 coordinators of 4, lose less, and carry 150,000 a second at a lower p99? One cluster has both kinds, and they take turns over the same data nodes. Eight coordinators stay the plain row.
 2. Does either hold that rate for five minutes?
 3. If so, how long does the backlog last after a zone is lost?
+
+### The answers
+
+`2e1d7f9b`, built by `./dev build`, on 64 data machines of 2 cores, 3 oracles of 4 and 8 load machines of 4, with 40 million accounts. Each row is one run, in this order, and every run is here. All had 12,288 connections but `interactive`, which had 4,096.
+"Pooled" is `--roam --pooled`: each load machine uses every coordinator, and reuses the connection that became idle last.
+
+| coordinators | load | commits/s | p50, p99 ms | a bare round trip's p50, p99 | the worst coordinator lost |
+|---|---|---|---|---|---|
+| 8 of 8 cores | `idempotent`, a closed loop, 20 s | 260,155 | 40, 144 | 12, 42 | 41% |
+| 16 of 4 | the same | 256,733 | 42, 148 | 6, 17 | 37% |
+| 16 of 4 | `idempotent`, 150,000/s, 45 s | 149,518 | 37, 340 | 7, 18 | 39% |
+| 8 of 8 | the same | 140,728 | 36, **21,496** | 6, 65 | 52% |
+| 8 of 8 | pooled, 40 s | 149,435 | 32, 212 | 8, 34 | 50% |
+| 16 of 4 | the same | 149,468 | 47, 155 | 6, 20 | 23% |
+| 16 of 4 | `ledger-cached`, pooled, 40 s | 149,451 | 50, 573 | 7, 32 | 25% |
+| 16 of 4 | `ledger`, pooled, 40 s | 149,413 | 74, 379 | 7, 28 | 50% |
+| 16 of 4 | `interactive`, a closed loop, 20 s | 40,847 | 91, 293 | 10, 48 | 43% |
+| 8 of 8 | the same | 37,091 | 99, 385 | 9, 19 | 42% |
+| 16 of 4 | **`idempotent`, 150,000/s, five minutes** | **149,603** | **30, 131** | 5, 20 | 42% |
+| 16 of 4 | pooled, 65 s, with a zone killed at second 25 | 118,532 | 92, 14,287 | not taken | 39% |
+
+About 0.3% of the transfers are declined for lack of funds, so 149,500 is all that was offered.
+
+1. **Smaller coordinators have the same ceiling, and no backlog.** The median one lost 4 to 14% of its time, against 8 to 18% for the large ones, but some of each kind were starved. With one large coordinator to a load machine, that machine's clients fell 22 s behind, while three others had a p99 of 71 to 74 ms.
+2. **The rate holds for five minutes, at a p99 of 131 ms.** The best load machine had 81. A transfer takes three and a half round trips, most of them to the slowest of several machines, and one bare round trip had a p99 of 20 ms and a p99.9 of 55. So 50 ms is out of reach on these machines, whatever the servers do: the data nodes were over a third idle.
+3. **A zone's backlog was gone in 6 s**, after a longest gap of 74 ms, and the p99 was then 170 to 220 ms, as before the loss. But 23 s after the loss a further data machine, which lost 39% of its time over the run, stopped answering its peers for seconds at a time. Its shards then had no majority, every connection soon waited for one of them, and the rate fell to a few thousand for 12 s.
+   That is two failures at once, which three replicas do not survive. Nothing in that node's log explains its silence, so the host is only the likely cause.
+
+Every audit was exact. Afterwards all 40 million accounts agreed with the ledger, which held exactly the 103,949,007 postings that had been acknowledged.

@@ -25,5 +25,10 @@ A `COMMIT` or a `ROLLBACK` in the body first runs the rest of the query. A stabl
 | **Lock all its rows first as before, and watch their keys** | Chosen. A write that has been put off is made early only if it names the row that is about to be fetched. Under a `LIMIT`, PostgreSQL would fetch another row for one that it passes over, and this does not. |
 
 **A wrong guess.** `WHERE n > setting() ORDER BY id` was first tested row by row, in the order of the primary key. PostgreSQL scans and sorts there, and so tests every row before the first `set_config`. An index now gives the order only under a `LIMIT`.
+Another: a column that reads the session was to be pulled up to its reader always. PostgreSQL works it out below an outer join, so it now moves only with a neighbour that moves.
+The first version also let a SQL function become a subquery that ran once, and refused a loop whose body took another role, as a cursor does. Trying more statements beside PostgreSQL found both.
+
+**Cost.** One run each of a `DO` over 5,000 rows on a busy machine, a release build before and a debug build after. Inserts from a plain query took 243 and 186 ms, and updates from a `FOR UPDATE` query 353 and 326 ms, so both keep their batches.
+With `clock_timestamp()` in the query, updates took 331 and 2,909 ms: each is now made before the next row is fetched.
 
 **Tests.** `tests/sql/postgres/loops_over_queries.slt` and `session_between_rows.slt`: 21 records of each failed before. `./dev twin --once` draws both kinds.

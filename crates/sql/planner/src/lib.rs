@@ -57,7 +57,7 @@ pub use reentry::{Firings, Reentry};
 pub use statistics::{Circumstances, Tailor};
 pub use tag::CommandTag;
 pub use template::{Template, WritePlace, is_at_hand};
-pub use timing::Timing;
+pub use timing::{Timing, inline_calls};
 pub use types::JoinKind;
 pub use write::*;
 

@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 
 use binder::algebra::{CommonTableBody, Nested, Relation};
 use binder::{BoundStatement, Work};
-use catalog::{Body, Catalog, Oid, RoutineKind, Stability, TriggerTiming};
+use catalog::{Body, Catalog, Namespace, Oid, RoutineKind, Stability, TriggerTiming};
 use types::{Expr, Operation, Service, Volatility};
 
 use crate::expr::never_fails;
@@ -116,6 +116,15 @@ impl Timing {
                 has_marked |= subquery.has_effects;
             }
         }
+    }
+}
+
+/// [Inlines](binder::inline_calls) its simple SQL functions, unless the session may change between their calls.
+/// A body that had become a subquery would then run only once.
+pub fn inline_calls(mut statement: BoundStatement, names: &Namespace) -> BoundStatement {
+    match Timing::of(&mut statement, &names.catalog).session_may_change {
+        true => statement,
+        false => binder::inline_calls(statement, names),
     }
 }
 

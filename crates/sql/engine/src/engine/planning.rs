@@ -224,7 +224,7 @@ fn plan_afresh(
 ) -> Result<Rc<Plan>, Failure> {
     let mut bound = binder::bind(prepared.statement(), names, declared, prepared.inference)?;
     if !session_state.is_audited() {
-        bound = binder::inline_calls(bound, names);
+        bound = planner::inline_calls(bound, names);
     }
     let mut plan = plan(bound, &names.catalog)?;
     // A keeper's plans are shared with nobody.

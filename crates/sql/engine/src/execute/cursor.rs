@@ -168,6 +168,12 @@ impl Reading {
         self.opening.iter().for_each(|it| it.extend());
     }
 
+    /// Allows the next fetch under another role or other `SET` clauses. For a reader that has made all the
+    /// earlier fetches itself, and so could have had whatever they have read ahead.
+    pub(super) fn allow_any_fetcher(&self) {
+        self.run.fetcher.forget();
+    }
+
     /// `None` if the rest of its query has no effects, so that its rows need never be made again.
     pub(super) fn bookmark(&mut self) -> Option<Bookmark> {
         let (stream, plan_context) = (&mut self.rows.stream, &self.run.plan_context);

@@ -34,6 +34,11 @@ impl Fetcher {
         }
     }
 
+    pub fn forget(&self) {
+        self.role.take();
+        self.clauses.take();
+    }
+
     pub fn check(&self, variables: &Variables) -> Result<(), SqlError> {
         if (self.role.get()).is_some_and(|it| it != variables.actor().current)
             || (self.clauses.get()).is_some_and(|it| it != variables.clauses_hash())

@@ -8,6 +8,7 @@
 //!
 //! So a column that may fail is not worked out for a row that a join, a filter or a CASE passes over.
 //! One that cannot fail stays where it is, and so do all that are computed beside a volatile one.
+//! Those that read a [changing session](crate::Timing) move together, so that they keep their order.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -89,9 +90,12 @@ impl Planner {
                     | Tree::Limit(_)
                     | Tree::Lock(_)
             );
-            let moves = |(_, it): &mut (Id, Expr)| {
-                (it.is_pure() || !is_fenced) && may_fail(&fill_slots(it, lateral))
-            };
+            let must_move =
+                |it: &Expr| (it.is_pure() || !is_fenced) && may_fail(&fill_slots(it, lateral));
+            let (timing, catalog) = (self.plan_context.timing, self.catalog());
+            let is_timed = |it: &Expr| it.contains(&|it| timing.sees_changes(it, catalog));
+            let timed_move = merged.iter().any(|(_, it)| is_timed(it) && must_move(it));
+            let moves = |(_, it): &mut (Id, Expr)| must_move(it) || timed_move && is_timed(it);
             pulled.0.extend(merged.extract_if(.., moves));
         }
         (computing(input, merged), pulled)

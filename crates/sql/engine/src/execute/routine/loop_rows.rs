@@ -114,6 +114,9 @@ impl Nest<'_> {
         match &mut rows.source {
             Source::Query(rest) => {
                 if let Some(mut unfetched) = rest.take() {
+                    if let Unfetched::Streaming(reading) = &unfetched {
+                        reading.allow_any_fetcher();
+                    }
                     self.catch_up().await?;
                     let within = (self.session_state, Some(&mut *self.txn as &mut dyn Txn));
                     let fetching = unfetched.fetch(self.executor, wanted as u64, within, &mut sink);

@@ -58,7 +58,7 @@ impl Nest<'_> {
             let mut bound = (source.bind)(source.statement, &names)?;
             // The calls of an aggregate, a conversion or an index's function are made with other rights.
             if source.statement.is_some() && !is_confined && !outlook.is_audited {
-                bound = binder::inline_calls(bound, &names);
+                bound = planner::inline_calls(bound, &names);
             }
             let found = bound.permit.needs().resolved.keys().copied();
             self.executor

@@ -21,6 +21,8 @@ Commits that are named by hash predate 0.1.0.
 | memory | an idle node 23 MiB; an idle connection 11 KiB; a loaded node 486 of its 1,024 MiB | `830efb6` | `bench/memory BINARY --only idle`, and `--only loaded --seconds 150` |
 | data of ten times `--memory` | 214 of 256 MiB resident | `50c74c4` | `bench/memory BINARY --memory-mib 256 --only outgrown --seconds 90` |
 
+Two were measured again on 0.5.0. An idle node has grown from 23 MiB to about 50, which was not traced. The queue of `bench/queries/everyday`, which is not the load above, took 0.8 times PostgreSQL's time.
+
 ## Many machines
 
 On quieter machines, an earlier build of 0.5.0 made 248,785 a second in a closed loop. A trial build before 0.4.0 made 837,853 on 256 data machines, at a p99 of 243 ms.

@@ -10,6 +10,7 @@
 //! read shows that, or it comes afterwards, and removes what is written here.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use base::{HashMap, Key, Timestamp};
 use bytes::Bytes;
@@ -29,8 +30,9 @@ const BATCHES_AT_ONCE: usize = 4;
 /// How many lots are on their way to each shard, and to all.
 const LOTS_FOR_A_SHARD: usize = 4;
 const MAX_LOTS_AT_ONCE: usize = 64;
-/// A lot that fails so often fails its whole step.
-const MAX_ATTEMPTS: usize = 3;
+/// A transaction that fails so often fails its whole step, which loses its round's work.
+const MAX_ATTEMPTS: usize = 20;
+pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// Rows are read again in batches of about this much.
 const REREAD_BYTES: usize = 2 << 20;
 
@@ -50,15 +52,30 @@ impl Catalogs {
     ) -> Result<Vec<Lot>, Failure> {
         let at_once = (LOTS_FOR_A_SHARD * waves[0].len()).min(MAX_LOTS_AT_ONCE);
         let loads = stream::iter(waves.into_iter().flatten()).map(async |lot| {
-            for _ in 1..MAX_ATTEMPTS {
-                match self.load_apart(&lot, snapshot, sponsor).await {
-                    Err(failure) if failure.cause != Cause::Refused => {}
-                    outcome => return outcome,
-                }
-            }
-            self.load_apart(&lot, snapshot, sponsor).await
+            let load = async || self.load_apart(&lot, snapshot, sponsor).await;
+            self.with_retries(sponsor, load).await
         });
         loads.buffer_unordered(at_once).try_concat().await
+    }
+
+    /// Runs one of a backfill's transactions again if it loses a race, or its shard's leader.
+    async fn with_retries<T>(
+        &self,
+        sponsor: &Sponsor,
+        attempt: impl AsyncFn() -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        for _ in 1..MAX_ATTEMPTS {
+            let outcome = attempt().await;
+            let is_recovered = sponsor.generation != Some(self.coordinator.generation());
+            match outcome.as_ref().map_err(|it| it.cause) {
+                Err(Cause::Conflict) => {}
+                Err(Cause::Interrupted) if !is_recovered => {
+                    self.host.sleep(self.host.jitter(RETRY_PAUSE)).await;
+                }
+                _ => return outcome,
+            }
+        }
+        attempt().await
     }
 
     /// In a transaction of its own. Returns what is left.
@@ -95,13 +112,16 @@ impl Catalogs {
         }
         let nobody = Sponsor::default();
         for together in batches.chunks(BATCHES_AT_ONCE) {
-            let attempts = together
-                .iter()
-                .map(|it| self.enter(subject, it, IfHeld::Skip, &nobody));
+            let attempts = together.iter().map(async |batch| {
+                let enter = async || self.enter(subject, batch, IfHeld::Skip, &nobody).await;
+                self.with_retries(sponsor, enter).await
+            });
             // It holds no other lock while it waits, so only its sponsor's can make a deadlock.
             for held in try_join_all(attempts).await?.concat() {
                 base::rare!("sql: a backfill waits for one entry");
-                self.enter(subject, &[held], IfHeld::Wait, sponsor).await?;
+                let held = [held];
+                let enter = async || self.enter(subject, &held, IfHeld::Wait, sponsor).await;
+                self.with_retries(sponsor, enter).await?;
             }
         }
         Ok(())

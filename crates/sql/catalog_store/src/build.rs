@@ -3,7 +3,8 @@
 //! The index passes through each [`IndexState`] in turn, and before each step the builder waits for
 //! the writers that the step would fail. A row for each build says how far its backfill has got.
 //! Every step can be repeated, or taken by two at once, so a build whose coordinator has died is
-//! simply carried on by another. A lock keeps them from all doing so.
+//! simply carried on by another. A lock, its *lease*, keeps them from all doing so.
+//! That lock is lost with its shard's leader, so a builder keeps taking it again.
 //!
 //! A recovery may discard a step's first transactions while its builder lives on. So each step keeps
 //! to one generation, and is otherwise begun again from what is stored.
@@ -12,19 +13,21 @@
 //! work is done, and a build that is adopted too often without getting further is abandoned.
 //! So is one whose statement has failed.
 
+use std::convert::Infallible;
 use std::future::pending;
 use std::time::Duration;
 
 use base::{Generation, Key, KeySpan, TableId, Timestamp};
 use binder::definition::Step;
 use catalog::{Catalog, Index, IndexState, Oid, Relation, SearchPath, Table};
-use coordinator::{Aim, Change, Coordinator, IfHeld, Lock, Mode, Written};
+use coordinator::{Aim, Change, Coordinator, IfHeld, Lock, Mode, Transaction, Written};
 use failure::{Cause, Failure};
 use futures_lite::future::or;
 use types::time::Zone;
 use types::{SqlError, SqlState, Value, key, row};
 
 use super::author::Settled;
+use super::backfill::RETRY_PAUSE;
 use super::gate::{Kind, Leftover};
 use super::{Catalogs, Entries, Request, Shield, Sponsor, stored};
 
@@ -33,7 +36,9 @@ const LOOK_FOR_ORPHANS_EVERY: Duration = Duration::from_secs(2);
 const REMOVAL_TIMEOUT: Duration = Duration::from_millis(250);
 /// How long it then tries to see to it that no other coordinator will finish the index.
 const DISOWNING_TIMEOUT: Duration = Duration::from_secs(2);
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const RENEW_LEASE_EVERY: Duration = Duration::from_millis(100);
+/// How long a builder that is alive may take to get its lease back.
+const LEASE_GRACE: Duration = Duration::from_millis(500);
 /// After this many failures in a row, a builder leaves the build to whoever can do better.
 const MAX_FAILURES: u32 = 50;
 /// How many times in a row a build may be adopted, if none of those takes its backfill further.
@@ -60,6 +65,14 @@ pub enum Built {
     Wholly,
     /// The index has gone, or is going. A statement that only found it must start again.
     InVain,
+}
+
+/// What has gone wrong for one builder.
+struct Setbacks {
+    /// How many of its steps have failed since the build last got further.
+    in_a_row: u32,
+    /// Whether any step has failed, or an earlier builder has.
+    is_interrupted: bool,
 }
 
 enum Progress {
@@ -279,32 +292,76 @@ impl Catalogs {
         part: Part,
         sponsor: &Sponsor,
     ) -> Result<Progress, Failure> {
-        let (mut lease, mut failures) = (None, 0);
+        let lease = match part {
+            Part::Helper => return self.take_steps(build, part, sponsor).await,
+            Part::Founder => None,
+            Part::Adopter => {
+                let Some(lease) = self.take_abandoned_lease(build).await? else {
+                    return Ok(Progress::Made);
+                };
+                self.adopt(build).await?;
+                Some(lease)
+            }
+        };
+        let keeping = async { match self.keep_lease(build, lease).await {} };
+        or(keeping, self.take_steps(build, part, sponsor)).await
+    }
+
+    /// Returns the transaction that holds the build's lease, unless another does. `held` may hold it already.
+    async fn take_lease(
+        &self,
+        build: Build,
+        held: Option<Transaction>,
+    ) -> Result<Option<Transaction>, Failure> {
+        let mut txn = match held {
+            Some(txn) => txn,
+            None => self.coordinator.begin().await?,
+        };
+        let is_taken = txn.write(vec![build.lock(IfHeld::Skip)]).await? != [Written::Skipped];
+        Ok(is_taken.then_some(txn))
+    }
+
+    /// The same, if it is free for longer than a living builder would leave it so.
+    async fn take_abandoned_lease(&self, build: Build) -> Result<Option<Transaction>, Failure> {
+        if self.take_lease(build, None).await?.is_none() {
+            return Ok(None);
+        }
+        self.host.sleep(LEASE_GRACE).await;
+        self.take_lease(build, None).await
+    }
+
+    /// Without its lease a build is still right. But a second builder slows it, and uses up an adoption.
+    async fn keep_lease(&self, build: Build, mut lease: Option<Transaction>) -> Infallible {
+        loop {
+            if lease.is_none() || !base::planted!("let-a-builds-lease-lapse") {
+                lease = self.take_lease(build, lease).await.ok().flatten();
+            }
+            self.host.sleep(RENEW_LEASE_EVERY).await;
+        }
+    }
+
+    async fn take_steps(
+        &self,
+        build: Build,
+        part: Part,
+        sponsor: &Sponsor,
+    ) -> Result<Progress, Failure> {
+        let mut setbacks = Setbacks {
+            in_a_row: 0,
+            is_interrupted: part == Part::Adopter,
+        };
         // Unless the session's locks are part of a deadlock, the step's failure has broken it.
         let has_locks = sponsor.locks.guard_commits();
         loop {
-            let attempt = async {
-                if lease.is_none() && part != Part::Helper {
-                    let mut txn = self.coordinator.begin().await?;
-                    let lock = build.lock(IfHeld::Skip);
-                    let is_taken = txn.write(vec![lock]).await? != [Written::Skipped];
-                    match part {
-                        Part::Adopter if !is_taken => return Ok(None),
-                        Part::Adopter => self.adopt(build).await?,
-                        Part::Founder | Part::Helper => {}
-                    }
-                    lease = Some(txn);
-                }
-                let step = (self.host).contain(self.take_step(build, sponsor, &mut failures));
-                step.await.map_err(SqlError::from)?.map(Some)
-            };
-            let failure = match attempt.await {
-                Ok(Some(Progress::Made)) => {
-                    failures = 0;
+            let step = (self.host).contain(self.take_step(build, sponsor, &mut setbacks));
+            let failure = match step.await {
+                Ok(Ok(Progress::Made)) => {
+                    setbacks.in_a_row = 0;
                     continue;
                 }
-                Ok(ended) => return Ok(ended.unwrap_or(Progress::Made)),
-                Err(failure) => failure,
+                Ok(Ok(ended)) => return Ok(ended),
+                Ok(Err(failure)) => failure,
+                Err(fault) => SqlError::from(fault).into(),
             };
             let is_refused = failure.cause == Cause::Refused
                 && failure.error.state != SqlState::SNAPSHOT_TOO_OLD;
@@ -315,15 +372,16 @@ impl Catalogs {
                 }
                 return Err(failure);
             }
-            if failures >= MAX_FAILURES || (failure.cause == Cause::Deadlock && has_locks) {
+            if setbacks.in_a_row >= MAX_FAILURES || (failure.cause == Cause::Deadlock && has_locks)
+            {
                 return Err(failure);
             }
-            failures += 1;
+            (setbacks.in_a_row, setbacks.is_interrupted) = (setbacks.in_a_row + 1, true);
             self.host.sleep(self.host.jitter(RETRY_PAUSE)).await;
         }
     }
 
-    /// Counts one more adoption, and removes the index if that is too many. The caller has the lock.
+    /// Counts one more adoption, and removes the index if that is too many. The caller has the lease.
     async fn adopt(&self, build: Build) -> Result<(), Failure> {
         let (key, reader) = (
             build.key("adoptions"),
@@ -356,7 +414,7 @@ impl Catalogs {
         &self,
         build: Build,
         sponsor: &Sponsor,
-        failures: &mut u32,
+        setbacks: &mut Setbacks,
     ) -> Result<Progress, Failure> {
         let generation = Some(self.coordinator.generation());
         let sponsor = &Sponsor {
@@ -379,7 +437,7 @@ impl Catalogs {
         sponsor.shield.lower();
         match index.state {
             IndexState::Backfilling => {
-                self.backfill_the_rest(build, (&catalog, table, index), sponsor, failures)
+                self.backfill_the_rest(build, (&catalog, table, index), sponsor, setbacks)
                     .await?
             }
             _ => {
@@ -403,7 +461,7 @@ impl Catalogs {
         build: Build,
         subject: super::backfill::Subject<'_>,
         sponsor: &Sponsor,
-        failures: &mut u32,
+        setbacks: &mut Setbacks,
     ) -> Result<(), Failure> {
         let now = self.coordinator.begin().await?;
         let reader = now.reader();
@@ -417,6 +475,9 @@ impl Catalogs {
             _ => return Ok(()),
         };
         let mut entries = Entries::new(self, subject, &reader, start.clone());
+        if setbacks.is_interrupted && !base::planted!("resume-a-build-in-full-rounds") {
+            entries.start_small();
+        }
         loop {
             binder::indexed::check_upkeep(subject.1, subject.0)?;
             let waves = entries.next().await?;
@@ -434,7 +495,7 @@ impl Catalogs {
             if let Some(frontier) = entries.frontier().filter(|it| *it > start) {
                 let changes = vec![build.record(&frontier, may_load), build.forget_adoptions()];
                 self.note(changes, sponsor.generation).await?;
-                (start, *failures) = (frontier, 0);
+                (start, setbacks.in_a_row) = (frontier, 0);
             }
         }
     }

@@ -6,7 +6,8 @@
 //! ```
 //!
 //! The statement's thread only passes bytes along, unless the index is inverted or calls a routine.
-//! A table whose entries do not fit in memory is taken in several rounds.
+//! A table whose entries do not fit in memory is taken in several rounds. Progress can be recorded only
+//! between rounds, so those of a build that has been interrupted start small, and double.
 
 use std::sync::Arc;
 use std::vec;
@@ -33,6 +34,9 @@ const ENTRY_OVERHEAD_BYTES: usize = 48;
 /// More than this is sorted among the costly jobs.
 const MAX_MODERATE_BYTES: usize = 4 << 20;
 
+/// How many times a small first round must double to become a full one.
+const DOUBLINGS: u32 = 8;
+
 /// Packed entries, for each shard.
 type Dealt = Vec<Vec<u8>>;
 
@@ -47,6 +51,9 @@ pub struct Entries<'a> {
     rows: vec::IntoIter<Vec<Value>>,
     /// For the latest round.
     charge: Charge,
+    /// The most entries in the next round.
+    round_entries: usize,
+    frontier: Option<Vec<u8>>,
 }
 
 /// What a round has gathered.
@@ -85,12 +92,25 @@ impl<'a> Entries<'a> {
             pages,
             rows: vec::IntoIter::default(),
             charge: catalogs.memory.charge(),
+            round_entries: max_round_entries(catalogs),
+            frontier: None,
         }
+    }
+
+    pub fn start_small(&mut self) {
+        self.round_entries = (self.round_entries >> DOUBLINGS).max(1);
     }
 
     /// A key below which every row's entries have been given, if it can tell.
     pub fn frontier(&self) -> Option<Vec<u8>> {
-        self.pages.frontier().filter(|_| self.rows.len() == 0)
+        self.frontier.clone()
+    }
+
+    /// The scan's own frontier holds only between pages, and a round may end within one.
+    fn note_frontier(&mut self) {
+        if self.rows.len() == 0 {
+            self.frontier = self.pages.frontier().or(self.frontier.take());
+        }
     }
 
     /// The next round, in waves. A wave has at most one lot for each shard. There are none at the end.
@@ -125,10 +145,11 @@ impl<'a> Entries<'a> {
             field_bytes: 0,
         };
         let max_bytes = MAX_ROUND_BYTES.min(catalogs.memory.limit_bytes() / 4);
-        // A batch of batches.
-        let max_entries = catalogs.batch_rows.saturating_pow(2);
+        let max_entries = self.round_entries;
+        self.round_entries = max_round_entries(catalogs).min(max_entries.saturating_mul(2));
         loop {
             let Some(row) = self.rows.next() else {
+                self.note_frontier();
                 match self.pages.next().await? {
                     Some(Selected::Rows(rows)) => self.rows = rows.into_iter(),
                     _ => return Ok(round),
@@ -141,6 +162,7 @@ impl<'a> Entries<'a> {
                 || bytes >= max_bytes
                 || round.entries >= max_entries
             {
+                self.note_frontier();
                 return Ok(round);
             }
         }
@@ -179,6 +201,11 @@ impl<'a> Entries<'a> {
         round.dealing.push(Box::pin(dealing));
         Ok(())
     }
+}
+
+/// A batch of batches.
+fn max_round_entries(catalogs: &Catalogs) -> usize {
+    catalogs.batch_rows.saturating_pow(2)
 }
 
 /// Whether a shard can work out the fields of its entries.

@@ -154,3 +154,70 @@ fn nothing_is_loaded_until_an_upgrade_is_finalized() {
         });
     }
 }
+
+/// The build takes some seven seconds to read its table, which fits in one round.
+async fn owner_of_a_long_build(bank: &Bank<'_>) -> Teller {
+    let mut owner = bank.teller().await;
+    owner.run(&ROWS.replace("600", "4000")).await.unwrap();
+    (bank.cluster.coordinators.iter()).for_each(|it| it.slow_network(20 * MILLISECOND));
+    owner
+}
+
+fn in_short_pages() -> node::Settings {
+    let mut settings = node::Settings::default();
+    (settings.sql.max_batch_rows, settings.shard.page_rows) = (64, 4);
+    settings
+}
+
+#[test]
+fn a_build_ends_though_no_coordinator_lives_long_enough_to_read_its_table() {
+    tell_with(
+        in_short_pages(),
+        &["resume-a-build-in-full-rounds"],
+        async |bank| {
+            let (mut owner, coordinators) = (
+                owner_of_a_long_build(bank).await,
+                &bank.cluster.coordinators,
+            );
+            let _never_answered = bank.stalled(3 * SECOND, owner.run(BUILDS[1])).await;
+            for _ in 0..7 {
+                coordinators.iter().for_each(|it| it.crash());
+                coordinators.iter().for_each(|it| it.start());
+                bank.sim.sleep(9 * SECOND).await;
+            }
+            assert_eq!(checked_entries(&mut bank.teller().await).await, 4000);
+        },
+    );
+}
+
+#[test]
+fn a_living_builders_index_is_not_adopted_when_its_lease_goes_with_a_leader() {
+    let is_adopted = |bank: &Bank| {
+        let mut rows = bank
+            .cluster
+            .versions()
+            .into_iter()
+            .filter(|it| it.1.row.is_some());
+        rows.any(|(key, _)| {
+            key.table() == base::TableId::INDEX_BUILDS
+                && types::key::decode(&key).unwrap()[0] == "adoptions".into()
+        })
+    };
+    tell_with(
+        in_short_pages(),
+        &["let-a-builds-lease-lapse"],
+        async |bank| {
+            let mut owner = owner_of_a_long_build(bank).await;
+            let killing = async {
+                for node in &*bank.cluster.data_nodes {
+                    bank.sim.sleep(2 * SECOND).await;
+                    node.crash();
+                    node.start();
+                }
+            };
+            zip(killing, owner.run(BUILDS[1])).await.1.unwrap();
+            assert!(!is_adopted(bank));
+            assert_eq!(checked_entries(&mut owner).await, 4000);
+        },
+    );
+}

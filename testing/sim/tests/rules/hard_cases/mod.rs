@@ -5,6 +5,7 @@ mod disks;
 mod final_read;
 mod fresh_copy;
 mod growth;
+mod index_builds;
 mod last_copy;
 mod oracles;
 mod power_cuts;

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use base::Key;
 use bytes::Bytes;
 use types::terms::Terms;
-use types::{SqlError, SqlState, Value, key, row};
+use types::{LabelName, Padding, SqlError, SqlState, Value, key, row};
 
 use crate::table::MAX_KEY_BYTES;
 use crate::{Catalog, Computed, Index, Table, Uniqueness};
@@ -109,8 +109,10 @@ impl Table {
             return Ok(None);
         }
         let mut fields = Vec::with_capacity(index.keys.len() + self.key.len());
-        for key in &index.keys {
-            fields.push(catalog.compute(&key.value, values, Computed::entry_of(self, index))?);
+        for (place, key) in index.keys.iter().enumerate() {
+            let mut value = catalog.compute(&key.value, values, Computed::entry_of(self, index))?;
+            LabelName::respell(&index.stored_labels, place, &mut value);
+            fields.push(value);
         }
         fields.extend(self.key.iter().map(|&column| values[column].clone()));
         let (key, is_unique) = index.key_of(&fields, &self.name)?;
@@ -119,6 +121,20 @@ impl Table {
             row: row::encode(&fields),
             is_unique,
         }))
+    }
+
+    /// What a program that reads an index's entries must carry, to see its labels under their present names.
+    pub fn padding_of(&self, index: &Index) -> Padding {
+        let present = |stored: &LabelName| {
+            let (position, column) = (stored.position, index.keys[stored.position].column()?);
+            let is_it = |it: &&LabelName| (it.position, it.rank) == (column, stored.rank);
+            let renamed = self.renamed_labels.iter().find(is_it)?.clone();
+            Some(LabelName {
+                position,
+                ..renamed
+            })
+        };
+        Padding::default().renaming(index.stored_labels.iter().filter_map(present).collect())
     }
 
     /// The key of the row that an entry stands for, given the entry's row.

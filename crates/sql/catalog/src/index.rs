@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use base::TableId;
 use serde::{Deserialize, Serialize};
 use types::terms::Class;
-use types::{Direction, Expr, Nulls, Type};
+use types::{Direction, Expr, LabelName, Nulls, Type};
 
 use crate::Oid;
 
@@ -35,6 +35,10 @@ pub struct Index {
     /// `None` if it calls no routine, or was built below cluster version 7.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub personal_schemas: Option<BTreeSet<(Oid, Oid)>>,
+    /// The names that its entries go on using for the enum labels that have been renamed since it was
+    /// built, by the places of its keys. A unique index has none. It is set from cluster version 8.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stored_labels: Vec<LabelName>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,7 +4,8 @@ use base::{Key, TableId, Timestamp, TxnId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use types::{
-    Check, Constraints, Expr, NotNull, Padding, SqlError, SqlState, Value, Vintage, key, row,
+    Check, Constraints, Expr, LabelName, NotNull, Padding, SqlError, SqlState, Value, Vintage, key,
+    row,
 };
 
 use crate::{Acl, Column, Constraint, ForeignKey, Index, Oid, Rule, Source};
@@ -52,6 +53,10 @@ pub struct Table {
     /// for writes to it. It is set from cluster version 8.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub disabled_foreign_keys: Vec<Oid>,
+    /// The present names of the enum labels that have been renamed since its rows were first stored, for
+    /// each column that may hold one. It is set from cluster version 8.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub renamed_labels: Vec<LabelName>,
     pub persistence: Persistence,
     /// Only a temporary table has any but the default, so it is never stored.
     #[serde(skip)]
@@ -77,7 +82,7 @@ pub struct Table {
     /// The `NOT NULL`s and `CHECK`s above, as a shard takes them.
     #[serde(skip)]
     pub row_rules: Constraints,
-    /// The columns' `missing` values. Every program that reads stored rows must carry it.
+    /// The columns' `missing` values, and the `renamed_labels`. Every program that reads stored rows must carry it.
     #[serde(skip)]
     pub padding: Padding,
 }
@@ -158,6 +163,7 @@ impl Table {
             triggers: Vec::new(),
             rewrite_rules: Vec::new(),
             disabled_foreign_keys: Vec::new(),
+            renamed_labels: Vec::new(),
             persistence: Persistence::Permanent,
             on_commit: crate::OnCommit::PreserveRows,
             replica_identity: crate::ReplicaIdentity::Default,
@@ -207,7 +213,8 @@ impl Table {
             unseen: (positions.filter(|&it| !self.columns[it].is_visible())).collect(),
         };
         let missing = self.columns.iter().filter_map(|it| it.missing.clone());
-        self.padding = Padding::new(self.columns.len(), missing.collect());
+        self.padding = Padding::new(self.columns.len(), missing.collect())
+            .renaming(self.renamed_labels.clone());
     }
 
     /// Whether a write that was planned for this version of it may commit.

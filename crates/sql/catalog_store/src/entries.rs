@@ -210,7 +210,7 @@ fn max_round_entries(catalogs: &Catalogs) -> usize {
 
 /// Whether a shard can work out the fields of its entries.
 fn suits_shards(index: &Index) -> bool {
-    !index.is_inverted() && index.expressions().all(Expr::is_pure)
+    !index.is_inverted() && index.expressions().all(Expr::is_pure) && index.stored_labels.is_empty()
 }
 
 /// It gives parcels of entries' fields, or else the rows, with nulls in the columns that are not needed.

@@ -53,6 +53,7 @@ mod proxies;
 mod read_then_write;
 mod reads;
 mod refreshes;
+mod renamed_labels;
 mod rewinds;
 mod rewritten_writes;
 mod routes;

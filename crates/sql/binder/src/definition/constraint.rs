@@ -96,6 +96,7 @@ impl Editor<'_> {
         let included = key.included.iter().map(|name| key_column(&table, name));
         let mut index = Index {
             placed_by: 0,
+            stored_labels: Vec::new(),
             personal_schemas: None,
             oid: self.new_oid(),
             name: String::new(),

@@ -1,7 +1,7 @@
 //! Enums and their labels.
 //!
 //! A stored value is a label's rank and its name. Ranks never change, so adding a label touches no
-//! row, but renaming one rewrites every table that may hold it.
+//! row. Nor does [renaming one](super::stored_labels), as a rule.
 
 use std::sync::Arc;
 
@@ -13,6 +13,7 @@ use types::{Array, Expr, Operation, SqlError, SqlState, Type, Value};
 use super::editor::Editor;
 use super::naming::MAX_NAME_BYTES;
 use super::refuse;
+use super::stored_labels::Rename;
 use crate::Bound;
 use crate::type_name::labels_of;
 
@@ -172,15 +173,14 @@ impl Editor<'_> {
         self.put(enumeration);
         self.revise_expressions(|it| relabel(it, &label));
         self.respell_label_in_texts(oid, &label)?;
+        let rename = Rename {
+            ty: Type::Enum(oid.0),
+            rank: number,
+            from,
+            to,
+        };
         for table in self.before().tables() {
-            for (position, column) in table.visible_columns() {
-                if column.ty.scalar() == Type::Enum(oid.0) {
-                    let value = self.relabelled(table, position, to)?;
-                    self.conversion(table.oid).values.insert(position, value);
-                    self.conversion(table.oid).must_rewrite = true;
-                    self.touched.insert(table.oid);
-                }
-            }
+            self.rename_stored_label(table, &rename)?;
         }
         Ok(())
     }

@@ -41,6 +41,7 @@ impl Editor<'_> {
             options: Vec::new(),
             comment: None,
             placed_by: 0,
+            stored_labels: Vec::new(),
             personal_schemas: None,
         };
         self.settle_keys(&mut index)?;

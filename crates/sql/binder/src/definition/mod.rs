@@ -42,6 +42,7 @@ mod routine;
 mod rule;
 mod sequence;
 mod storage;
+mod stored_labels;
 mod table;
 mod temporary;
 mod temporary_objects;

@@ -16,6 +16,7 @@ impl Editor<'_> {
     pub fn renew_storage(&mut self, table: &mut Table) {
         table.id = self.new_storage(table.schema);
         table.columns.iter_mut().for_each(|it| it.missing = None);
+        table.renamed_labels.clear();
         (table.primary_index.iter_mut()).for_each(|index| index.id = table.id);
         for index in &mut table.indexes {
             (index.id, index.state) = (self.new_storage(table.schema), IndexState::Ready);

@@ -93,6 +93,7 @@ impl Editor<'_> {
             if let Some(old) = self.before().table(oid) {
                 self.settle_table(old, &mut work);
             }
+            self.forget_labels_of_new_indexes(oid);
         }
         // Last, since they look in other tables and their indexes.
         let children = tables.iter().flat_map(|oid| self.catalog().referrers(*oid));

@@ -38,6 +38,7 @@ impl Access {
             storage,
             types: key.iter().map(|column| column.ty).collect(),
             placed_by: 0,
+            stored_labels: Vec::new(),
             ways,
         }
     }

@@ -9,7 +9,7 @@ mod reach;
 
 use base::TableId;
 use catalog::Table;
-use types::{Comparison, Expr, Type};
+use types::{Comparison, Expr, LabelName, Type};
 
 pub(crate) use choose::{KeyColumn, MAX_SPLITS};
 pub(crate) use reach::like_ends;
@@ -25,6 +25,8 @@ pub struct Access {
     types: Box<[Type]>,
     /// Which of those picks the shard.
     pub(crate) placed_by: usize,
+    /// As in [`catalog::Index`].
+    pub(crate) stored_labels: Vec<LabelName>,
     pub(crate) ways: Vec<Way>,
 }
 

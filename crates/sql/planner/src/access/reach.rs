@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use base::{Key, KeySpan, Slot};
 use smallvec::SmallVec;
 use types::time::{Date, Timestamp};
-use types::{Comparison, Expr, Operation, SqlError, Type, Value, key};
+use types::{Comparison, Expr, LabelName, Operation, SqlError, Type, Value, key};
 
 use super::{Access, Bound, Candidates, Way};
 
@@ -42,9 +42,14 @@ impl Access {
         }
         let mut spans = Vec::new();
         for way in &self.ways {
-            let ends = (way.bounds.iter())
+            let mut ends = (way.bounds.iter())
                 .map(|bound| bound.ends(self.types[way.fixed.len()], parameters))
                 .collect::<Result<Vec<_>, _>>()?;
+            for end in ends.as_flattened_mut() {
+                if let Included(value) | Excluded(value) = end {
+                    LabelName::respell(&self.stored_labels, way.fixed.len(), value);
+                }
+            }
             let prefixes = self.prefixes(way, parameters)?;
             spans.extend(paced(&prefixes).map(|prefix| self.span(prefix, &ends)));
         }
@@ -103,8 +108,9 @@ impl Access {
     /// Every combination of the fixed columns' values.
     fn prefixes(&self, way: &Way, parameters: &[Value]) -> Result<SmallVec<[Prefix; 1]>, SqlError> {
         let mut prefixes = SmallVec::from_buf([Prefix::new()]);
-        for (candidates, &ty) in way.fixed.iter().zip(&self.types) {
-            let values = candidates.values(ty, parameters)?;
+        for (place, (candidates, &ty)) in way.fixed.iter().zip(&self.types).enumerate() {
+            let mut values = candidates.values(ty, parameters)?;
+            (values.iter_mut()).for_each(|it| LabelName::respell(&self.stored_labels, place, it));
             if let ([prefix], [value]) = (&mut prefixes[..], &values[..]) {
                 prefix.push(value.clone());
                 continue;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use base::TableId;
+use catalog::Table;
 use types::{Direction, Expr, Limit, Operation, Output, Padding, Selection};
 
 use super::estimate::{KEY_COST, TABLE_ROWS};
@@ -343,8 +344,7 @@ impl Planner {
     pub(super) fn read(&mut self, task: &Task<'_>, store: &Store, mut demand: Demand) -> Built {
         let mut conditions = std::mem::take(&mut demand.conditions);
         let all_conditions = task.rows.map(|_| conditions.clone());
-        let mut access = Access::over(store.id, &store.key[..store.naming], &mut conditions);
-        access.placed_by = store.placed_by;
+        let access = store.access(&task.scan.table, &mut conditions);
         if access.names_whole_keys() && (0..store.naming).all(|it| access.has_one_value(it)) {
             demand.order.clear();
         }
@@ -374,7 +374,7 @@ impl Planner {
             estimate = task.cut_at_shards(estimate, &demand.need, direction);
         }
         let table = &task.scan.table;
-        let padding = (store.index).map_or_else(|| table.padding.clone(), |_| Padding::default());
+        let padding = store.padding(table);
         let output = Output::Rows {
             columns,
             order,
@@ -455,6 +455,23 @@ impl Scan {
 }
 
 impl Store {
+    /// Takes out of `conditions` those that the access sees to.
+    fn access(&self, table: &Table, conditions: &mut Vec<Expr>) -> Access {
+        let mut access = Access::over(self.id, &self.key[..self.naming], conditions);
+        access.placed_by = self.placed_by;
+        if let Some(place) = self.index {
+            (access.stored_labels).clone_from(&table.indexes[place].stored_labels);
+        }
+        access
+    }
+
+    fn padding(&self, table: &Table) -> Padding {
+        (self.index).map_or_else(
+            || table.padding.clone(),
+            |it| table.padding_of(&table.indexes[it]),
+        )
+    }
+
     /// Spans that are each in order can each stop at a limit, though their rows must then be sorted.
     fn direction_in_each_span(&self, access: &Access, demand: &Demand) -> Option<Direction> {
         let helps = demand.need.count().is_some() && !access.names_whole_keys();

@@ -604,6 +604,7 @@ mod tests {
             included: Vec::new(),
             predicate: Some(Expr::Column(0).cast(Type::Text, Type::Boolean)),
             placed_by: 0,
+            stored_labels: Vec::new(),
             personal_schemas: None,
             uniqueness: Uniqueness::NotUnique,
             state,

@@ -259,6 +259,13 @@ impl Calls {
             .count()
     }
 
+    /// Whether a statement that is waiting for a routine writes this table.
+    pub fn is_writing(&self, table: TableId) -> bool {
+        let writes = |it: &Rc<PlanContext>| it.targets.contains(&table);
+        (self.stack.borrow().iter())
+            .any(|it| it.table == Some(table) || it.caller.as_ref().is_some_and(writes))
+    }
+
     /// Whether a statement that is waiting for a routine, a loop or a cursor reads or writes this table or index.
     pub fn is_using(&self, store: TableId) -> bool {
         let uses = |it: &Rc<PlanContext>| {

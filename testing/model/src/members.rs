@@ -130,7 +130,7 @@ struct Inquiry {
     registered: Option<u8>,
     /// Whether C may have counted, for all that the best log shows.
     may_be_reinstated: bool,
-    /// The end of C's log, if it has answered.
+    /// The start of the last term in C's log, if it has answered.
     floor_of_demoted: (u8, u8),
     /// A voter has answered that this replica is demoted.
     is_demoted: bool,
@@ -552,7 +552,7 @@ impl Swap {
             && inquiry.registered.is_some()
             && self.keeps(SwapRule::TheReinstatedSetFloors)
         {
-            inquiry.floor_of_demoted = other.position();
+            inquiry.floor_of_demoted = (last.term, 0);
         }
         let has_no_vote =
             last.step.voters() & 1 << me == 0 || !self.keeps(SwapRule::OnlyTheDemotedAreExcused);

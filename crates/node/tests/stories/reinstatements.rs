@@ -105,6 +105,34 @@ fn an_old_oracle_waits_for_one_that_was_reinstated_though_every_keeper_has_lost_
     );
 }
 
+/// Both voters are put back to before an election that only the demoted member remembers.
+#[test]
+fn status_names_the_one_member_that_can_be_elected_while_a_keeper_is_down() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        let voters = ["data-1", "data-2"];
+        demote(cluster, "data-3").await;
+        cluster.crash(&["oracle-3"]);
+        cluster.settled().await;
+        let old = voters.map(|it| (it, cluster.machine(it).drive().copy()));
+        cluster.crash(&voters);
+        cluster.start(&voters);
+        let leader = cluster.settled().await.shards[0].group.leader.clone();
+        let follower = voters.iter().find(|it| leader.as_deref() != Some(it));
+        cluster.machine(follower.unwrap()).pause();
+        cluster.machine("data-3").resume();
+        cluster.settled().await;
+        (old.iter()).for_each(|(name, image)| put_back(cluster, name, image));
+
+        let status = cluster.settled().await;
+        let why = status.shards[0].group.waiting.as_ref().expect("it waits");
+        assert!(why.contains("Bring back any oracle that is down"), "{why}");
+        assert!(why.ends_with("run `ledgerline vouch data-3`."), "{why}");
+        cluster.admin().vouch("data-3").await.unwrap();
+        assert_eq!(count(cluster).await, [20, 40]);
+    });
+}
+
 #[test]
 fn no_command_denies_what_exists_while_the_map_has_no_leader() {
     tell(async |cluster| {

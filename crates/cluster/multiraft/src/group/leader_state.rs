@@ -136,6 +136,7 @@ impl Group {
             if self.configuration.number == 0 {
                 self.log_next_configuration();
             } else {
+                // The restart rule relies on no command coming before this.
                 self.log_reinstatement();
             }
         } else if let Some(leader_state) = self.leader_state.take_if(|_| !leads) {

@@ -482,12 +482,20 @@ impl Group {
     }
 
     /// The best log that could lead. That of a member which was reinstated may not say so itself.
+    ///
+    /// But a leader logs a reinstatement as its second entry. So a log that still shows its owner as demoted
+    /// can have helped to commit no more than the first entry of its last term, which any log of that term has.
     fn floor_on_answers(&self) -> Position {
-        let may_be_reinstated = self.may_be_reinstated();
+        let may_be_reinstated =
+            self.may_be_reinstated() && !base::planted!("take-no-floor-from-the-demoted");
         let demoted = self
             .reports()
             .filter(|(node, it)| may_be_reinstated && it.configuration.is_demoted(*node));
-        best_log(self.voters_reports().chain(demoted).map(|(_, it)| it))
+        let mut of_demoted = best_log(demoted.map(|(_, it)| it));
+        if !base::planted!("await-the-whole-log-of-the-demoted") {
+            of_demoted.index = 0;
+        }
+        best_log(self.voters_reports().map(|(_, it)| it)).max(of_demoted)
     }
 
     fn silent_witnesses(&self) -> Vec<Member> {

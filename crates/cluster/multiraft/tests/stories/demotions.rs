@@ -230,26 +230,46 @@ pub fn one_that_is_ahead_of_the_last_voter_is_elected() {
     });
 }
 
-/// A candidacy has reached only some keepers, so it can be read and yet never be written. It makes the
-/// log of the demoted member the floor of both voters, and that member can win only by the register.
+/// Leaves C, which is demoted, with an entry that B lacks, and a candidacy at only some of the keepers.
+/// That can be read, and yet never be written.
+async fn leave_a_candidacy_half_written(cluster: &Cluster) {
+    cluster.register.borrow_mut().lacks_a_keeper = true;
+    let leadership = cluster.leadership_of(A).await;
+    cluster.isolate(B);
+    let _never_committed = cluster.propose(&leadership);
+    // C gets that entry, but is still asking when A gives up, and so is not promoted.
+    cluster.register.borrow_mut().is_silent = true;
+    cluster.restart(C);
+    cluster.sim.wait_until(|| !leadership.is_current()).await;
+    cluster.sim.sleep(Duration::from_secs(2)).await;
+    cluster.register.borrow_mut().is_silent = false;
+    cluster.sim.sleep(A_LONG_TIME).await;
+}
+
 #[test]
-fn a_word_ends_the_wait_of_voters_that_restart_behind_the_demoted() {
+pub fn voters_that_restart_behind_the_demoted_go_on_without_the_register() {
     tell(&Settings::default(), async |cluster| {
-        cluster.register.borrow_mut().lacks_a_keeper = true;
         lose_c(cluster).await;
         let old = cluster.copy_disk(A);
-        let leadership = cluster.leadership_of(A).await;
-        cluster.isolate(B);
-        let _never_committed = cluster.propose(&leadership);
-        // C gets that entry, but is still asking when A gives up, and so is not promoted.
-        cluster.register.borrow_mut().is_silent = true;
-        cluster.restart(C);
-        cluster.sim.wait_until(|| !leadership.is_current()).await;
-        cluster.sim.sleep(Duration::from_secs(2)).await;
-        cluster.register.borrow_mut().is_silent = false;
-        cluster.sim.sleep(A_LONG_TIME).await;
+        leave_a_candidacy_half_written(cluster).await;
         cluster.restart_from(A, &old);
         cluster.restart(B);
+        cluster.sim.network().heal();
+        cluster.commit(5).await;
+        cluster.settle().await;
+    });
+}
+
+/// Its term's first entry may have been committed with its vote, so only C can be elected.
+#[test]
+pub fn voters_that_lack_the_last_term_of_the_demoted_wait_for_the_register_or_a_word() {
+    tell(&Settings::default(), async |cluster| {
+        lose_c(cluster).await;
+        let old = [A, B].map(|it| (it, cluster.copy_disk(it)));
+        cluster.restart(A);
+        cluster.sim.sleep(A_LONG_TIME).await;
+        leave_a_candidacy_half_written(cluster).await;
+        (old.iter()).for_each(|(node, disk)| cluster.restart_from(*node, disk));
         cluster.sim.network().heal();
         cluster.assert_no_leader_among(&NODES).await;
         let waits = [Wait::CatchingUp, Wait::CatchingUp, Wait::Voters(Vec::new())];

@@ -6,7 +6,15 @@ use base::probe;
 
 use crate::{demotions, disks, five, moves, restarts, snapshots};
 
-const CATCHERS: [(&str, fn()); 31] = [
+const CATCHERS: [(&str, fn()); 33] = [
+    (
+        "await-the-whole-log-of-the-demoted",
+        demotions::voters_that_restart_behind_the_demoted_go_on_without_the_register,
+    ),
+    (
+        "take-no-floor-from-the-demoted",
+        demotions::voters_that_lack_the_last_term_of_the_demoted_wait_for_the_register_or_a_word,
+    ),
     (
         "time-a-silence-by-each-leader",
         demotions::a_dead_voter_is_demoted_in_six_seconds_whenever_the_lead_changes_hands,

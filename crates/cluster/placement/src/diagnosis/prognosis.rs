@@ -27,6 +27,8 @@ pub struct Finding<'a> {
     pub down: Vec<&'a NodeInfo>,
     /// The members that wait to be shown that their disks are not old, and can be vouched for.
     pub doubted: Vec<&'a NodeInfo>,
+    /// A demoted member that alone can be elected, since the voters are behind it, and that cannot register.
+    pub unregistered: Option<&'a NodeInfo>,
     /// Whether the copies that are left are known to lack commits.
     pub misses_commits: bool,
     /// The highest that any member reports.
@@ -110,6 +112,7 @@ impl Survey {
                 prognosis: Prognosis::LastCopy(leader.id),
                 down: Vec::new(),
                 doubted: Vec::new(),
+                unregistered: None,
                 misses_commits: false,
                 term,
             };
@@ -118,12 +121,7 @@ impl Survey {
         let is_unseated = |it: &Report| group.shard().is_none() && it.starting.is_none();
         let is_opening = |it: &Report| it.replica(group).is_none() && !is_unseated(it);
         let is_any_opening = up.iter().filter_map(|it| self.of(it)).any(is_opening);
-        // An empty replica of a shard has no witness while the oracle is lost, and may have had commits.
-        // Nor has an empty oracle enough of them, while another is empty and a data node is down.
-        let has_lost_commits = replicas.iter().any(|(_, it)| match it.waiting {
-            Some(Wait::Witness) => group.shard().is_some() || it.synced == 0,
-            _ => it.waiting == Some(Wait::CommitsLost),
-        });
+        let has_lost_commits = replicas.iter().any(|(_, it)| may_lack_commits(group, it));
         let statuses = Vec::from_iter(replicas.iter().map(|(_, it)| *it));
         let shard = group.shard().and_then(|id| map.group_of(id));
         let has_rows = statuses.iter().any(|it| it.remnant.is_some());
@@ -146,21 +144,51 @@ impl Survey {
                 (prognosis, _) => prognosis,
             }
         };
-        let doubted = replicas.iter().filter(|(_, it)| {
+        let unregistered = unregistered(&replicas).filter(|_| down.is_empty());
+        let lacks_a_member = |node: &NodeInfo, it: &ReplicaStatus| {
             // A voter that was wiped is up, and may be of no help.
-            let lacks_a_member =
-                !down.is_empty() || has_lost_commits && matches!(it.waiting, Some(Wait::Voters(_)));
-            it.is_doubted() && it.can_vote && it.leader.is_none() && lacks_a_member
-        });
+            !down.is_empty()
+                || has_lost_commits && matches!(it.waiting, Some(Wait::Voters(_)))
+                || unregistered.is_some_and(|it| it.id == node.id)
+        };
         Finding {
             group,
             prognosis,
-            doubted: doubted.map(|(node, _)| *node).collect(),
+            doubted: doubted(&replicas, lacks_a_member),
+            unregistered,
             down,
             misses_commits: replicas.iter().any(|(_, it)| it.misses_commits),
             term: term.unwrap_or(Term(0)),
         }
     }
+}
+
+/// An empty replica of a shard has no witness while the oracle is lost, and may have had commits.
+/// Nor has an empty oracle enough of them, while another is empty and a data node is down.
+fn may_lack_commits(group: GroupId, replica: &ReplicaStatus) -> bool {
+    match replica.waiting {
+        Some(Wait::Witness) => group.shard().is_some() || replica.synced == 0,
+        _ => replica.waiting == Some(Wait::CommitsLost),
+    }
+}
+
+/// See [`Finding::doubted`].
+fn doubted<'a>(
+    replicas: &[(&'a NodeInfo, &ReplicaStatus)],
+    lacks_a_member: impl Fn(&NodeInfo, &ReplicaStatus) -> bool,
+) -> Vec<&'a NodeInfo> {
+    let doubted = replicas.iter().filter(|(node, it)| {
+        it.is_doubted() && it.can_vote && it.leader.is_none() && lacks_a_member(node, it)
+    });
+    doubted.map(|(node, _)| *node).collect()
+}
+
+/// See [`Finding::unregistered`]. Of several, it is the one with the best log.
+fn unregistered<'a>(replicas: &[(&'a NodeInfo, &ReplicaStatus)]) -> Option<&'a NodeInfo> {
+    let is_behind = |it: &ReplicaStatus| it.waiting == Some(Wait::CatchingUp);
+    let (node, best) = (replicas.iter()).max_by_key(|(_, it)| Some(it.remnant.as_ref()?.last))?;
+    let hears_every_voter = best.waiting == Some(Wait::Voters(Vec::new()));
+    (hears_every_voter && replicas.iter().any(|(_, it)| is_behind(it))).then_some(*node)
 }
 
 fn weigh(replicas: &[(&NodeInfo, &ReplicaStatus)]) -> Prognosis {

@@ -88,8 +88,9 @@ pub fn advise(finding: &Finding<'_>, is_widespread: bool, map: &ClusterMap) -> S
         1 => format!(" If {gone} is gone for good"),
         _ => format!(" If {gone} are gone for good"),
     };
-    let if_sure = match down.len() {
-        0 => " If you are sure".into(),
+    let if_sure = match (down.len(), finding.unregistered) {
+        (0, Some(node)) => format!("{} If you cannot, and you are sure", ask_for_keepers(node)),
+        (0, None) => " If you are sure".into(),
         _ => format!("{if_gone}, and you are sure"),
     };
     match (finding.prognosis, &finding.doubted[..]) {
@@ -120,6 +121,19 @@ pub fn advise(finding: &Finding<'_>, is_widespread: bool, map: &ClusterMap) -> S
         ),
         _ => String::new(),
     }
+}
+
+/// Nodes of the other role keep the register on which `candidate` must be entered.
+fn ask_for_keepers(candidate: &NodeInfo) -> String {
+    let keeper = match candidate.role {
+        Role::Oracle => "data node",
+        _ => "oracle",
+    };
+    format!(
+        " Only {} can be elected, and it must first tell every {keeper}. \
+         Bring back any {keeper} that is down or out of its reach.",
+        candidate.name
+    )
 }
 
 /// How to have a shard moved back to its [old keepers](crate::Survey::old_keepers), or do without them.

@@ -24,6 +24,8 @@ The tests search about a million states in 12 s of CPU, and catch 32 planted fau
 
 Two transfers with fallback and a deposed leader, and one transfer under every kind of failure at once, were stopped before they ended. So those combinations are left to the simulator.
 
+The model has since been given the one command that holds a carried commit's plain writes, with its additions as parts before it, and a fault that names a commit ahead of its rows. The counts above precede that, and the larger scenarios were not run again.
+
 ### Rules that the design lacked
 
 | rule | without it |

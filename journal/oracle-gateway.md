@@ -54,6 +54,8 @@ At first any two threads that were calling used it. A later race showed what tha
   a few busy coordinators could have driven timestamps ahead of the clock.
 - **The spacing needs no timer.** Each call that joins a batch looks at the clock, and the timer remains for when none does.
 
+`testing/model/src/gateway.rs` came later. It has three threads, four calls, batches that overtake each other and a lost reply. It found no fault, and each of six rules is needed.
+
 ## Polling by the sum of idle time
 
 The same counters showed client threads asleep before most of their turns, on a machine that was half idle. The kernel often wakes a client's own thread on the core of the thread that has just answered it.

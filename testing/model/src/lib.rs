@@ -6,6 +6,7 @@
 //! | [`coordinator`] | the database's own commit machine, with refusals, proxies and late messages |
 //! | [`carried`] | commits whose rows ride in the oracle's record, through elections, splits and lost disks |
 //! | [`standby`] | a standby's direct answer to a coordinator, with elections and an old disk |
+//! | [`gateway`] | threads whose calls to the oracle share batches |
 //! | [`gaps`] | the timestamps that the oracle leaves below a commit, for its changes |
 //! | [`row`] | one row's additions and spills, through elections, handovers and splits |
 //! | [`hot_row`] | how a row passes between writers and adders |
@@ -43,6 +44,7 @@ pub mod fence;
 pub mod five_copies;
 pub mod forwarded_join;
 pub mod gaps;
+pub mod gateway;
 pub mod histories;
 pub mod hot_row;
 pub mod index_load;

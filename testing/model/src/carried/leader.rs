@@ -56,19 +56,35 @@ impl Scenario {
         let holder = state.leader_mut(at).holders[txn]
             .take()
             .expect("it holds locks");
-        if let (Stage::Marked(ticket), Some(_)) = (holder.stage, committed) {
-            state.propose(at, Entry::Prepare(ticket, holder.effects));
-        }
         let may_be_carried = match self.has(Fault::ForgetAMarkThatFellBack) {
             true => holder.is_marked(),
             false => holder.was_marked,
         };
         if let Some(committed) = committed.filter(|_| may_be_carried) {
-            state.propose(at, Entry::Carried(committed));
+            self.log_carried(state, at, holder, committed);
         }
         if state.leader(at).view.prepared[txn].is_some() {
             state.propose(at, Entry::Finish(txn as u8, committed));
         }
+    }
+
+    /// A mark's additions are parts, as in a prepare. Its plain writes are in the command that names the commit.
+    fn log_carried(&self, state: &mut State, at: Place, holder: Holder, committed: Time) {
+        let Stage::Marked(ticket) = holder.stage else {
+            return state.propose(at, Entry::Carried(committed, Default::default()));
+        };
+        if self.has(Fault::NameACommitAheadOfItsRows) {
+            state.propose(at, Entry::Carried(committed, Default::default()));
+        }
+        let additions = holder.effects.map(|it| it.filter(|it| *it == Effect::Add));
+        if additions.iter().any(Option::is_some) {
+            state.propose(at, Entry::Prepare(ticket, additions));
+        }
+        let writes = holder.effects.map(|it| match it? {
+            Effect::Replace(value) => Some(value),
+            Effect::Add => None,
+        });
+        state.propose(at, Entry::Carried(committed, writes));
     }
 
     /// Takes the locks of a running transaction that has made no promise here.

@@ -81,6 +81,7 @@ pub enum Fault {
     FoldWhileBehind,
     ReplayWhatIsLogged,
     ForgetAMarkThatFellBack,
+    NameACommitAheadOfItsRows,
     ChildForgetsWhatIsLogged,
     ReadPastAMark,
     ResolvePastAMark,

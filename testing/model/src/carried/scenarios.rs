@@ -8,7 +8,7 @@ use super::{Fault, Scenario, Write};
 pub const TRANSFER: &[Write] = &[Replace(1), Replace(0)];
 pub const UPPER: &[Write] = &[Replace(1)];
 pub const ADDITION: &[Write] = &[Add(1)];
-const ADDED_TRANSFER: &[Write] = &[Add(1), Replace(0)];
+pub const ADDED_TRANSFER: &[Write] = &[Add(1), Replace(0)];
 
 fn of(scripts: &'static [&'static [Write]]) -> Scenario {
     Scenario {
@@ -138,6 +138,8 @@ pub fn faults() -> Vec<(Fault, Scenario, &'static str)> {
         (FoldWhileBehind, additions(), WRONG_READ),
         (ReplayWhatIsLogged, fallback(), WRONG_READ),
         (ForgetAMarkThatFellBack, fallback(), WRONG_READ),
+        (NameACommitAheadOfItsRows, deposed(), WRONG_READ),
+        (NameACommitAheadOfItsRows, additions(), WRONG_READ),
         (ChildForgetsWhatIsLogged, split(), WRONG_READ),
         (ReadPastAMark, deposed(), WRONG_READ),
         (ResolvePastAMark, deposed(), WRONG_LOG),

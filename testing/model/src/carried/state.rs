@@ -73,8 +73,8 @@ pub struct Tenure {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Entry {
     Prepare(Ticket, Effects),
-    /// All the parts of the carried commit at this time are in the log.
-    Carried(Time),
+    /// Makes versions of a carried commit's plain writes, and says that all of its parts are in the log.
+    Carried(Time, [Option<Value>; ROWS]),
     /// With the commit's timestamp, or `None` for an abort.
     Finish(u8, Option<Time>),
     Fold(u8),
@@ -105,7 +105,12 @@ impl Replica {
             Entry::Prepare(ticket, effects) => {
                 self.prepared[ticket.txn()] = Some((ticket, effects))
             }
-            Entry::Carried(at) => self.carried[usize::from(at)] = at > self.resolved,
+            Entry::Carried(at, writes) => {
+                self.carried[usize::from(at)] = at > self.resolved;
+                for (row, value) in writes.into_iter().enumerate() {
+                    value.inspect(|it| self.replace(row, *it, at));
+                }
+            }
             Entry::Finish(txn, at) => {
                 if let Some(((_, effects), at)) = self.prepared[usize::from(txn)].take().zip(at) {
                     self.store(txn.into(), effects, at);
@@ -147,13 +152,15 @@ impl Replica {
     }
 
     /// A replica applies without reading, so whatever it is given last becomes the newest version.
+    fn replace(&mut self, row: usize, value: Value, at: Time) {
+        self.versions[row][usize::from(at)..].fill(None);
+        self.versions[row][usize::from(at)] = Some(value);
+    }
+
     fn store(&mut self, txn: usize, effects: Effects, at: Time) {
         for (row, effect) in effects.into_iter().enumerate() {
             match effect {
-                Some(Effect::Replace(value)) => {
-                    self.versions[row][usize::from(at)..].fill(None);
-                    self.versions[row][usize::from(at)] = Some(value);
-                }
+                Some(Effect::Replace(value)) => self.replace(row, value, at),
                 Some(Effect::Add) => self.unfolded[row][txn] = Some(at),
                 None => {}
             }
@@ -283,7 +290,7 @@ impl Shard {
             let is_awaited = match entry {
                 Entry::Prepare(ticket, _) => self.leader.holders[ticket.txn()].is_some(),
                 Entry::Resolve(_) | Entry::MayCarry(_) | Entry::CutOff => true,
-                Entry::Carried(_) | Entry::Finish(..) | Entry::Fold(_) => false,
+                Entry::Carried(..) | Entry::Finish(..) | Entry::Fold(_) => false,
             };
             if is_awaited {
                 break;

@@ -1,6 +1,6 @@
 use super::Scenario;
 use super::recovery::Recovery;
-use super::scenarios::{self, ADDITION, TRANSFER, UPPER};
+use super::scenarios::{self, ADDED_TRANSFER, ADDITION, TRANSFER, UPPER};
 use crate::search::{exhaust, shortest};
 
 fn assert_sound(scenario: Scenario) {
@@ -39,6 +39,16 @@ fn carried_additions_are_folded_in_order_through_an_election() {
 #[test]
 fn carried_commits_survive_a_split_and_an_election() {
     assert_sound(scenarios::split());
+}
+
+/// One shard has both rows, so a crash can fall between the addition's part and the command with the write.
+#[test]
+fn a_carried_commit_with_a_write_and_an_addition_at_one_shard_is_applied_whole_and_once() {
+    assert_sound(Scenario {
+        scripts: &[ADDED_TRANSFER],
+        crashes: 2,
+        ..scenarios::split()
+    });
 }
 
 #[test]

@@ -90,6 +90,25 @@ Simulated processors are infinitely fast, so these runs show only that latency s
 - A refused transaction makes three trips to the oracle before it draws again, and had 100 ms for them. Beyond 33 ms it always gave up, and joined the queue of ordinary transactions.
 - With that fixed, 64 clients still took 12 s. The counts of rare branches showed 30 waves for 104 transfers. A transaction that is refused twice marked *all* its rows on that shard as crowded, its own account too. Waves are kept apart by their rows, so each such transaction got a wave to itself, at 400 ms each. In a stretched cluster, a row that is already crowded now takes the blame alone. A cluster with no regions still does as before, where such a wave takes a few milliseconds; it may be worth changing there too.
 
+## Again, with commits carried
+
+`bench/regions` needs 18 s for each run's logins, and the machine could be had for only 45 s at a time. A first try with runs of 7 s measured nothing but logins. So each pgbench logged in beforehand and was stopped,
+and was then let run for 4 s, of which the last 2 count. These runs made no audit. **Other programs used half of the cores or more in all three rounds**, so the processors were the limit sooner than on a quiet machine, which flatters the ratios.
+
+| transfers a second; wired directly, then 10, 60 and 60 ms apart | first round | second, the busiest | third, with the data in memory | kept |
+|---|---|---|---|---|
+| `idempotent`, 2,048 connections | 49,294; 40,411 | 28,076 and 40,068; 24,964 | 83,349 and 98,484; 69,138 | 62 to 89%; 70 and 83% in the third |
+| the same, with 4,096 across regions | 47,713 | 35,541 and 52,802 | 69,423 | 70% or more |
+| `wallet`, 1,536 and 2,048 | 24,132; 24,773 | 18,592 and 29,054; 18,515 and 25,072 | 39,973; 33,431 | 84 to 103% |
+| `wallet-fee`, 1,024 | 13,020; 7,435 | | 18,882; 9,216 | 49 to 57% |
+| the same, with 2,048 across regions | 7,639 | | | |
+
+With 16 connections the medians were 12.5 and 12.8 ms for `idempotent`, 23.5 for `wallet` and 63 for `wallet-fee`. So carrying took one crossing off each of the first two, and both now meet 30 ms. `wallet` misses 20, for its draw's fresh timestamp.
+
+- **`idempotent` is not held back by distance itself.** Twice the connections gave the same rate at twice the latency, and the leading data node's three cores were 73 to 80% busy, as they were with no delay. No change was made.
+- **`wallet-fee` is bound by its one row.** 9,216 a second is nine waves of 1,024. A wave took 53 ms with no delay and 113 across regions, which is five crossings more. Waves follow one another, and have at most 1,024 members,
+  so more connections only queue. Waves of twice the size should keep about two thirds, by those figures. That was not tried.
+
 ## Losing a region under load
 
 `region_faults.rs` harms a region for 6 s, with three clients in each region, at rest and during a move and a split. No run lost a commit or tore an audit. This is the longest time in which one surviving region's clients had no commit, when east, which led, was struck. Striking another region cost under 0.4 s.

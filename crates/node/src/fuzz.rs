@@ -115,6 +115,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::LogCarriedDecisions => oracle::fuzz::LOG_CARRIED_DECISIONS,
         Method::IsDiskFilling => oracle::fuzz::IS_DISK_FILLING,
         Method::VoidTickets => oracle::fuzz::VOID_TICKETS,
+        Method::LeapPast => oracle::fuzz::LEAP_PAST,
         Method::ReadCarried => oracle::fuzz::READ_CARRIED,
         Method::DrawsOfSequence => oracle::fuzz::DRAWS_OF_SEQUENCE,
         Method::Incarnation => Bodies::request::<map::AskIncarnation>(),

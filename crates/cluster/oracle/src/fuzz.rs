@@ -6,12 +6,13 @@ use rpc::fuzz::Bodies;
 use crate::format::Command;
 use crate::protocol::{
     Ask, AwaitReceipt, ChangeCatalog, Decide, DecideCarrying, DecideSpaced, DrawsOfSequence,
-    IsDiskFilling, LatestDraw, LeapCatalog, ReadCarried, Second, Summarize, Timestamps,
+    IsDiskFilling, LatestDraw, LeapCatalog, LeapPast, ReadCarried, Second, Summarize, Timestamps,
     UnconfirmedTimestamps, VoidTickets, WallClock,
 };
 
 pub const TIMESTAMPS: Bodies = Bodies::request::<Timestamps>();
 pub const LEAP_CATALOG: Bodies = Bodies::request::<LeapCatalog>();
+pub const LEAP_PAST: Bodies = Bodies::request::<LeapPast>();
 pub const CHANGE_CATALOG: Bodies = Bodies::request::<ChangeCatalog>();
 pub const UNCONFIRMED_TIMESTAMPS: Bodies = Bodies::request::<UnconfirmedTimestamps>();
 pub const WALL_CLOCK: Bodies = Bodies::request::<WallClock>();

@@ -15,6 +15,8 @@ const MAX_SKEW: Duration = Duration::from_secs(60);
 pub struct Pace {
     time: Timestamp,
     read_at: Instant,
+    /// How much of its [leaps](Self::leap_to) it has yet to make up for by running slow.
+    lead: Duration,
 }
 
 impl Pace {
@@ -25,7 +27,11 @@ impl Pace {
             Timestamp::ZERO => wall,
             _ => wall.clamp(earlier, earlier + MAX_LEAP),
         };
-        Self { time, read_at: now }
+        Self {
+            time,
+            read_at: now,
+            lead: Duration::ZERO,
+        }
     }
 
     /// Whether the wall clock is further ahead than a new primary goes on its own word.
@@ -48,7 +54,19 @@ impl Pace {
         let leeway = elapsed / SLEW;
         self.time = (Timestamp::ZERO + wall_clock).clamp(steady - leeway, steady + leeway);
         self.read_at = now;
+        self.lead = self.lead.saturating_sub(leeway);
         self.time
+    }
+
+    /// Goes straight to `target`, unless its leaps would then have put it more than `max_lead` ahead.
+    /// Returns whether it has reached that. It must just have been [read](Self::read).
+    pub fn leap_to(&mut self, target: Timestamp, max_lead: Duration) -> bool {
+        let length = Duration::from_nanos(target.0.saturating_sub(self.time.0));
+        let is_allowed = self.lead + length <= max_lead;
+        if is_allowed {
+            (self.time, self.lead) = (self.time + length, self.lead + length);
+        }
+        is_allowed
     }
 }
 
@@ -75,6 +93,22 @@ mod tests {
     fn a_stepped_clock_neither_freezes_timestamps_nor_throws_them_ahead() {
         assert_eq!(advance(49 * YEAR), 9 * SECOND);
         assert_eq!(advance(51 * YEAR), 11 * SECOND);
+    }
+
+    #[test]
+    fn leaps_add_up_to_no_more_than_the_limit_and_the_wall_clock_is_then_regained() {
+        let (start, origin) = (Timestamp::ZERO + 50 * YEAR, Instant::default());
+        let mut pace = Pace::resume(Timestamp::ZERO, origin, 50 * YEAR);
+        assert!(!pace.leap_to(Timestamp(u64::MAX), 3 * SECOND));
+        for seconds in [2, 1, 2, 3] {
+            assert!(pace.leap_to(start + seconds * SECOND, 3 * SECOND));
+        }
+        assert!(!pace.leap_to(start + 4 * SECOND, 3 * SECOND));
+        assert_eq!(pace.read(origin, 50 * YEAR), start + 3 * SECOND);
+
+        let later = 30 * SECOND;
+        assert_eq!(pace.read(origin + later, 50 * YEAR + later), start + later);
+        assert!(pace.leap_to(start + later + 3 * SECOND, 3 * SECOND));
     }
 
     #[test]

@@ -38,6 +38,10 @@ pub struct ChangeCatalog;
 #[derive(Serialize, Deserialize)]
 pub struct LeapCatalog;
 
+/// Asks that timestamps skip ahead of this one. The reply says whether they have. From cluster version 8.
+#[derive(Serialize, Deserialize)]
+pub struct LeapPast(pub Timestamp);
+
 /// Asks another oracle what its wall clock says.
 #[derive(Serialize, Deserialize)]
 pub struct WallClock;
@@ -277,6 +281,14 @@ impl Message for LeapCatalog {
 
 impl Request for LeapCatalog {
     type Reply = Reply<Stamp>;
+}
+
+impl Message for LeapPast {
+    const METHOD: Method = Method::LeapPast;
+}
+
+impl Request for LeapPast {
+    type Reply = Reply<bool>;
 }
 
 impl Message for UnconfirmedTimestamps {

@@ -15,8 +15,8 @@ use crate::machine::{Applied, Machine};
 use crate::primary::Primary;
 use crate::protocol::{
     Ask, AwaitReceipt, ChangeCatalog, Decide, DecideCarrying, DecideSpaced, Decided,
-    DrawsOfSequence, IsDiskFilling, LatestDraw, LeapCatalog, ReadCarried, Refusal, Second, Share,
-    Summarize, Timestamps, UnconfirmedTimestamps, VoidTickets, WallClock,
+    DrawsOfSequence, IsDiskFilling, LatestDraw, LeapCatalog, LeapPast, ReadCarried, Refusal,
+    Second, Share, Summarize, Timestamps, UnconfirmedTimestamps, VoidTickets, WallClock,
 };
 use crate::receipts::Receipts;
 use crate::{CarriedStatistics, Settings};
@@ -99,6 +99,9 @@ impl Door {
         });
         self.admit(server, async |_, it, LeapCatalog| {
             Ok(it.issuer.leap_catalog().await?)
+        });
+        self.admit(server, async |_, it, LeapPast(target)| {
+            Ok(it.issuer.leap_past(target).await?)
         });
         self.admit(server, async |door, it, decide: Decide| {
             let gaps = Vec::new();

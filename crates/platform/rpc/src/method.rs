@@ -115,6 +115,7 @@ pub enum Method {
     LogCarriedDecisions = 113,
     ReadCarried = 114,
     VoidTickets = 247,
+    LeapPast = 117,
 
     // What a forced recovery has decided: asked by nodes, and told by an operator.
     Incarnation = 54,

@@ -31,7 +31,7 @@ pub use self::spares::SPARE_LIFE;
 use self::spares::{Spares, Wanted};
 use crate::lineage::{LatestTerm, PrimaryId, TermId};
 use crate::protocol::{
-    Ask, ChangeCatalog, Grant, LeapCatalog, Refusal, Reply, Second, Share, Timestamps,
+    Ask, ChangeCatalog, Grant, LeapCatalog, LeapPast, Refusal, Reply, Second, Share, Timestamps,
     UnconfirmedTimestamps,
 };
 use crate::{CatalogEpoch, Stamp};
@@ -202,6 +202,13 @@ impl Client {
             generation,
             ..stamp
         })
+    }
+
+    /// Asks that timestamps skip ahead of `target`, and returns whether a primary has agreed. That proves
+    /// nothing, since it may be deposed: only [`Client::now`] does. From cluster version 8.
+    pub async fn leap_past(&self, target: Timestamp) -> bool {
+        let ask = async |primary: &Link| primary.call(&LeapPast(target), CALL_TIMEOUT).await;
+        matches!(self.0.ask_primary(ask).await, Ok((true, _)))
     }
 
     /// Whether this node has heard that `generation` is over. Its oracles may have been given up, and

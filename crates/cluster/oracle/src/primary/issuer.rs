@@ -97,6 +97,14 @@ impl Issuer {
         Ok(Stamp::new(timestamp, catalog))
     }
 
+    /// Has all further timestamps be above `target`, if that is near. Returns whether they will be.
+    ///
+    /// Half a window is less than a change of primary may skip, which every user of timestamps allows for.
+    pub async fn leap_past(self: Rc<Self>, target: Timestamp) -> Result<bool, Deposed> {
+        self.issue(1).await?;
+        Ok(self.pace.borrow_mut().leap_to(target, self.window / 2))
+    }
+
     pub async fn change_catalog(self: Rc<Self>) -> Result<Stamp, Deposed> {
         self.skip_epochs(1).await
     }

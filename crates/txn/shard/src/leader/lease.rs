@@ -3,12 +3,15 @@
 //! A leader logs "I may serve snapshots up to L". If it is deposed without knowing, its answers stay
 //! right, because its successor lets nothing commit at or below L. No clock is involved.
 //! A leader that hands over lowers L to what it has really promised, so its successor seldom waits.
+//! What is left of it after an election is not waited out either: the oracle is asked to skip the timestamps up to L.
 
 use std::cell::Cell;
+use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Signal, Timestamp};
+use base::{ClusterVersion, Signal, Timestamp};
+use futures_lite::future::or;
 
 use super::Leader;
 use crate::machine::Command;
@@ -21,6 +24,8 @@ pub struct Lease {
     pub inherited: Timestamp,
     /// Whether the oracle is known to have passed that.
     is_inherited_over: Cell<bool>,
+    /// Whether the oracle may be asked to leap past that. It is asked at most once.
+    may_leap: Cell<bool>,
     logged: Cell<Timestamp>,
     proposed: Cell<Timestamp>,
     served: Cell<Timestamp>,
@@ -32,6 +37,7 @@ impl Lease {
         Self {
             inherited: until,
             is_inherited_over: Cell::default(),
+            may_leap: Cell::default(),
             logged: until.into(),
             proposed: until.into(),
             served: until.into(),
@@ -117,6 +123,16 @@ impl Leader {
         }
     }
 
+    /// Spares a leader that has just been elected the wait for the inherited lease.
+    ///
+    /// The halves of a split do wait. A leap would overtake the draws that the parent has just answered,
+    /// and the child cannot confirm those, so their numbers would be skipped.
+    pub fn allow_a_leap(&self) {
+        let may_leap = self.node.router.cluster_version() >= ClusterVersion::V8
+            && !base::planted!("wait-out-an-inherited-lease");
+        self.lease.may_leap.set(may_leap);
+    }
+
     /// Asks the oracle until it has passed the inherited lease.
     pub async fn watch_inherited_lease(self: Rc<Self>) {
         while !base::planted!("ignore-earlier-lease") {
@@ -128,7 +144,13 @@ impl Leader {
             };
             base::rare!("shard: a new leader waits out an earlier lease");
             let pause = Duration::from_nanos(left).clamp(MAX_PAUSE / 20, MAX_PAUSE);
-            self.node.host.sleep(pause).await;
+            let (oracle, lease) = (&self.node.oracle, &self.lease);
+            let leap = async {
+                if !(lease.may_leap.take() && oracle.leap_past(lease.inherited).await) {
+                    pending().await
+                }
+            };
+            or(leap, self.node.host.sleep(pause)).await;
         }
         self.lease.is_inherited_over.set(true);
         self.lease.changed.notify();

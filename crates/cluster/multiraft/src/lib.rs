@@ -38,6 +38,7 @@ mod health;
 mod inquiry;
 mod leadership;
 mod log;
+mod log_room;
 mod message;
 mod peer;
 mod permits;

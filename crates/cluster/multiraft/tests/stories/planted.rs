@@ -6,7 +6,7 @@ use base::probe;
 
 use crate::{demotions, disks, five, moves, restarts, snapshots};
 
-const CATCHERS: [(&str, fn()); 33] = [
+const CATCHERS: [(&str, fn()); 34] = [
     (
         "await-the-whole-log-of-the-demoted",
         demotions::voters_that_restart_behind_the_demoted_go_on_without_the_register,
@@ -74,6 +74,10 @@ const CATCHERS: [(&str, fn()); 33] = [
     (
         "go-by-the-highest-configuration",
         moves::a_configuration_that_lost_to_a_rival_holds_up_no_restart_of_everything,
+    ),
+    (
+        "keep-a-log-that-fills-the-disk",
+        snapshots::the_tail_for_a_follower_that_is_away_gives_way_when_the_disk_fills,
     ),
     (
         "join-two-shipments",

@@ -325,6 +325,8 @@ pub struct Together {
 
 /// Groups its input at the coordinator.
 pub struct Aggregate {
+    /// Reads whose shards group their own rows alike. Their partial groups are merged with those of `input`.
+    pub partials: Vec<Node>,
     pub input: Node,
     /// The columns by which its input is sorted, if any. They are among its keys, and its groups keep that order.
     pub sorted_by: Vec<usize>,
@@ -453,7 +455,12 @@ impl Operator {
             Self::ProjectSet(it) => vec![&it.input],
             Self::HashJoin(it) => vec![&it.left, &it.right],
             Self::LookupJoin(it) => vec![&it.left, &it.right],
-            Self::Aggregate(it) => vec![&it.input],
+            Self::Aggregate(it) => {
+                let is_empty =
+                    matches!(&it.input.operator, Self::Append(all) if all.inputs.is_empty());
+                let rows = (it.partials.is_empty() || !is_empty).then_some(&it.input);
+                it.partials.iter().chain(rows).collect()
+            }
             Self::Window(it) => vec![&it.input],
             Self::Distinct(it) => vec![&it.input],
             Self::Sort(it) => vec![&it.input],

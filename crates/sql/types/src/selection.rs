@@ -236,7 +236,7 @@ impl<'a> Selector<'a> {
             selection,
             folded: None,
             fed: 0,
-            totals: Totals::of(selection).map(Box::new),
+            totals: Totals::of(selection, parameters).map(Box::new),
             keeper: Keeper {
                 parameters,
                 kept: Kept::new(&selection.output, parameters),
@@ -249,10 +249,19 @@ impl<'a> Selector<'a> {
     /// Takes the next encoded row. Rows must come in the order of their keys.
     pub fn feed(&mut self, row: &[u8]) -> Result<(), SqlError> {
         // A row that lacks a summed column is refused here, and padded below.
-        if self.totals.as_mut().is_some_and(|it| it.add(row)) {
+        if self.selection.filter.is_none() && self.add_to_totals(row) {
             return Ok(());
         }
-        self.feed_whole(&*self.selection.padding.fill(row)?)
+        let row = &*self.selection.padding.fill(row)?;
+        if !self.admits(row)? || self.add_to_totals(row) {
+            return Ok(());
+        }
+        self.keep(row)
+    }
+
+    #[inline]
+    fn add_to_totals(&mut self, row: &[u8]) -> bool {
+        self.totals.as_mut().is_some_and(|it| it.add(row))
     }
 
     #[inline]
@@ -265,26 +274,32 @@ impl<'a> Selector<'a> {
 
     /// Likewise for a row that has all its columns, encoded or not.
     pub fn feed_whole<R: Columns + ?Sized>(&mut self, row: &R) -> Result<(), SqlError> {
-        if self.is_satisfied() {
-            return Ok(());
+        match self.admits(row)? {
+            true => self.keep(row),
+            false => Ok(()),
         }
-        self.end_totals();
-        let (parameters, keeper) = (self.keeper.parameters, &mut self.keeper);
+    }
+
+    /// Whether the row is still wanted, and passes the filter.
+    #[inline]
+    fn admits<R: Columns + ?Sized>(&mut self, row: &R) -> Result<bool, SqlError> {
+        if self.is_satisfied() {
+            return Ok(false);
+        }
+        let parameters = self.keeper.parameters;
         self.fed += 1;
         if self.fed == Expr::ROWS_WORTH_FOLDING {
             self.folded = Some(self.selection.folded(parameters).into());
         }
-        let Selection {
-            filter,
-            joins,
-            output,
-            ..
-        } = self.folded.as_deref().unwrap_or(self.selection);
-        if let Some(filter) = filter
-            && !filter.holds(row, parameters)?
-        {
-            return Ok(());
-        }
+        let filter = &self.folded.as_deref().unwrap_or(self.selection).filter;
+        (filter.as_ref()).map_or(Ok(true), |it| it.holds(row, parameters))
+    }
+
+    #[inline]
+    fn keep<R: Columns + ?Sized>(&mut self, row: &R) -> Result<(), SqlError> {
+        self.end_totals();
+        let (parameters, keeper) = (self.keeper.parameters, &mut self.keeper);
+        let Selection { joins, output, .. } = self.folded.as_deref().unwrap_or(self.selection);
         match joins.is_empty() {
             true => keeper.keep(output, row),
             false => Joined::new(row).extend(joins, parameters, &mut |it| keeper.keep(output, it)),

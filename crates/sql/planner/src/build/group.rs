@@ -1,4 +1,4 @@
-//! Grouping, DISTINCT and windows. Groups are made on the shards wherever they read a table alone.
+//! Grouping, DISTINCT and windows. Groups are made on the shards wherever they read a table alone, or its partitions.
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use super::spread::{Place, SPREAD_ROW_COST, parts_for};
 use super::{Built, Demand, Estimate, Need, cheapest};
 use crate::expr::{Id, columns_of, is_not_null, place, place_of, reads_only, substitute};
 use crate::tree::{self, Grouping, Ordered, Tree};
-use crate::{Aggregate, Distinct, Operator, Planner, Read, Window};
+use crate::{Aggregate, Append, Distinct, Node, Operator, Planner, Read, Window};
 
 /// How many groups there are taken to be for each row.
 const GROUPS_SHARE: f64 = 0.1;
@@ -123,15 +123,55 @@ impl Planner {
         if let Some(read) = self.group_on_shards(&input, grouping.clone()) {
             return self.built(read, layout, on_shards);
         }
+        let (partials, input) = self.group_each_side(input, &grouping, &layout);
+        let estimate = if partials.is_empty() { here } else { on_shards };
         let input = self.precompute_filters(input, grouping.aggregates.iter_mut().collect());
         let input = self.precompute(input, grouping.exprs_mut().filter(|it| !it.is_pure()));
         (grouping.exprs_mut()).for_each(|it| *it = place(it, &input.layout));
         let aggregate = Aggregate {
+            partials,
             input: input.node,
             sorted_by: Vec::new(),
             selection: unfiltered(grouping.output()),
         };
-        self.built(aggregate, layout, here)
+        self.built(aggregate, layout, estimate)
+    }
+
+    /// If `input` is a concatenation, as of partitions, has the shards group each side that they read alone.
+    /// Returns those reads, and the rows of the other sides.
+    fn group_each_side(
+        &mut self,
+        input: Built,
+        grouping: &Grouping,
+        layout: &[Id],
+    ) -> (Vec<Node>, Built) {
+        let Operator::Append(append) = &input.node.operator else {
+            return (Vec::new(), input);
+        };
+        // Any other aggregate needs every value, and may show in what order the sides were read.
+        if input.node.has_effects || !grouping.aggregates.iter().all(types::Aggregate::is_compact) {
+            return (Vec::new(), input);
+        }
+        let (mut partials, mut others) = (Vec::new(), Vec::new());
+        for node in &append.inputs {
+            base::effort::progress(super::EFFORT_FOR_A_NODE);
+            let side = Built {
+                node: node.clone(),
+                ..input.clone()
+            };
+            match self.group_on_shards(&side, grouping.clone()) {
+                Some(read) => partials.push(Node {
+                    forecast: node.forecast,
+                    ..self.built(read, layout.to_vec(), input.estimate).node
+                }),
+                None => others.push(side.node),
+            }
+        }
+        if partials.is_empty() {
+            return (partials, input);
+        }
+        let others = Append { inputs: others };
+        (partials, self.built(others, input.layout, input.estimate))
     }
 
     /// For the first few groups in the order of their keys: reads the rows in that order, and so no more than those need.
@@ -167,6 +207,7 @@ impl Planner {
         };
         let layout = (grouping.first..).take(grouping.keys.len() + grouping.aggregates.len());
         let aggregate = Aggregate {
+            partials: Vec::new(),
             sorted_by: sorted_by
                 .iter()
                 .map(|&id| place_of(id, &input.layout))

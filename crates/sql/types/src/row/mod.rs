@@ -82,6 +82,13 @@ pub(crate) enum Addend {
     Decimal(i64, u16),
 }
 
+impl Addend {
+    pub(crate) fn of(value: &Value) -> Option<Self> {
+        let is_number = matches!(value, Value::Null | Value::Integer(_) | Value::Numeric(_));
+        is_number.then(|| addend(&encode(std::slice::from_ref(value)), 0))?
+    }
+}
+
 /// `None` if the column has any other value, or cannot be read.
 #[inline]
 pub(crate) fn addend(mut row: &[u8], column: usize) -> Option<Addend> {

@@ -66,8 +66,6 @@ pub struct Fetched {
     /// What has been taken out of its wide rows, by their places among all of its rows.
     pub compacted: Vec<(usize, Compacted)>,
     pub rest: Option<Request>,
-    /// Where the span that it was read from starts, if the page was full.
-    pub began: Vec<u8>,
 }
 
 impl Fetched {
@@ -76,7 +74,6 @@ impl Fetched {
             selected,
             compacted: Vec::new(),
             rest,
-            began: Vec::new(),
         }
     }
 
@@ -209,7 +206,7 @@ impl Fetches {
         self.pending.is_empty()
     }
 
-    /// Asks for the next page of an unsorted scan, which has but one lane.
+    /// Asks for the next page of an unsorted scan, all of whose rows come in lane 0.
     pub fn go_on(&mut self, rest: &Request) {
         for request in self.onward(rest) {
             self.start(0, request);
@@ -373,17 +370,13 @@ async fn fetch(
     if !in_doubt.is_empty() {
         selected.push(settle(&shared, &sender, &latest, in_doubt, read_at).await?);
     }
-    let (mut rest, mut began) = (None, Vec::new());
+    let mut rest = None;
     if let PageEnd::FullBefore(key) = end {
-        began.clone_from(&scan.span.start);
         (_, request.verb.span) = scan.span.cut_before(&key, scan.direction);
         request.verb.page_bytes = request.verb.page_bytes.saturating_mul(PAGE_GROWTH);
         rest = Some(request);
     }
-    Ok(Fetched {
-        began,
-        ..Fetched::new(selected, rest)
-    })
+    Ok(Fetched::new(selected, rest))
 }
 
 /// What the selection makes of the rows that a shard could not judge.

@@ -10,13 +10,14 @@ mod stretches;
 
 use std::rc::Rc;
 
-use base::{Direction, KeySpan, Slot, SlotRange};
+use base::{KeySpan, Slot, SlotRange};
 use protocol::{self, PackedSelection, Route, ToShard};
 use types::Selected;
 
 use self::fetch::{Fetches, Pieces, Request, is_small};
 use self::sender::Sender;
 use self::sorted::Merge;
+use self::stretches::Stretches;
 use crate::scan_terms::{Order, Scan};
 use crate::snapshot::read_tracker::ReadUnderWay;
 use crate::{Reader, TxnError};
@@ -35,8 +36,8 @@ pub struct Pages {
     ready: Vec<Selected>,
     /// What is left at shards whose pages are still small, until more is asked for.
     put_off: Vec<Request>,
-    /// Where its span ends, if that may be cut into [`stretches`].
-    cuttable_end: Option<Vec<u8>>,
+    /// Present if several stretches of a shard may be read at once.
+    stretches: Option<Stretches>,
     /// Until the last page has been taken.
     under_way: Option<ReadUnderWay>,
 }
@@ -63,6 +64,9 @@ impl Pages {
                 .as_ref()
                 .is_none_or(|all| all.iter().any(|(slot, _)| route.slots.contains(*slot)))
         };
+        let shards = reader.shared.router.routes(slots).count();
+        let stretches = Stretches::of(&scan, shards).filter(|_| pieces.is_none());
+        let page_bytes = (stretches.as_ref()).map_or(page_bytes, |_| stretches::FIRST_PAGE_BYTES);
         for route in reader.shared.router.routes(slots).filter(has_any) {
             let verb = protocol::Scan {
                 caller: reader.caller(route.slots, scan.own_writes),
@@ -81,7 +85,7 @@ impl Pages {
             merge,
             ready: Vec::new(),
             put_off: Vec::new(),
-            cuttable_end: (pieces.is_none() && stretches::may_cut(&scan)).then_some(scan.span.end),
+            stretches,
             under_way: reader.snapshot.begin_read(),
         }
     }
@@ -100,32 +104,22 @@ impl Pages {
             if self.fetches.is_idle() {
                 (self.put_off.drain(..)).for_each(|rest| self.fetches.go_on(&rest));
             }
-            let Some((_, fetched)) = self.fetches.next().await? else {
+            let Some((lane, fetched)) = self.fetches.next().await? else {
                 break;
             };
+            if let (Some(stretches), 1..) = (&mut self.stretches, lane) {
+                stretches.note_probe(lane, fetched.rest.as_ref(), &mut self.fetches);
+                continue;
+            }
             self.ready = fetched.selected;
-            match fetched.rest {
-                Some(rest) if is_small(&rest) => self.put_off.push(rest),
-                Some(rest) => self.go_on(&fetched.began, rest),
-                None => {}
+            match (fetched.rest, &mut self.stretches) {
+                (Some(rest), _) if is_small(&rest) => self.put_off.push(rest),
+                (Some(rest), Some(stretches)) => stretches.go_on(rest, &mut self.fetches),
+                (Some(rest), None) => self.fetches.go_on(&rest),
+                (None, _) => {}
             }
         }
         Ok(self.ready.pop())
-    }
-
-    /// Asks for what follows a page that began at the key `began`.
-    fn go_on(&mut self, began: &[u8], mut rest: Request) {
-        let is_tail = self.cuttable_end.as_ref() == Some(&rest.verb.span.end);
-        if is_tail
-            && self.fetches.count() + 2 <= stretches::MAX_PAGES_AT_ONCE
-            && let Some(key) = stretches::cut(began, &rest.verb.span)
-        {
-            let (stretch, tail) = rest.verb.span.cut_before(&key, Direction::Ascending);
-            rest.verb.span = stretch;
-            self.fetches.go_on(&rest);
-            rest.verb.span = tail;
-        }
-        self.fetches.go_on(&rest);
     }
 
     /// A key below which an ascending scan has given every row, if it can tell.

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use protocol::{Caller, Found, InDoubtRow, Page, PageEnd, Refusal, Scan, ScanNewest, too_large};
 use storage::{DiskError, Space, Stretch, View};
 use tokio::sync::Semaphore;
-use types::{Selector, SqlError};
+use types::{Output, Selector, SqlError};
 
 use crate::Settings;
 use crate::leader::Leader;
@@ -225,6 +225,11 @@ impl Capture {
             Ok(unpacked) => unpacked,
             Err(error) => return Some(Ok(Err(error))),
         };
+        // An aggregate gives little however much it passes, so its request bounds what it passes.
+        let max_passed_bytes = match selection.output {
+            Output::Groups { .. } => self.request.page_bytes.min(versions::MAX_PASSED_BYTES),
+            Output::Rows { .. } => versions::MAX_PASSED_BYTES,
+        };
         let walk = Walk {
             versions: Versions { store, group },
             slots: self.slots,
@@ -238,6 +243,7 @@ impl Capture {
             has_met_newer: false,
             rows: 0,
             passed_bytes: 0,
+            max_passed_bytes,
             effort: Effort::from_now(),
             settings: &self.settings,
             max_reply_bytes: self.max_reply_bytes,
@@ -292,6 +298,7 @@ struct Walk<'a> {
     rows: usize,
     /// The size of all the versions that it has read, whatever it has selected of them.
     passed_bytes: usize,
+    max_passed_bytes: usize,
     effort: Effort,
     settings: &'a Settings,
     max_reply_bytes: usize,
@@ -366,12 +373,11 @@ impl Walk<'_> {
         let Versions { store, group } = self.versions;
         let mut result = Ok(());
         let mut visit = |key: &[u8], stored: &[u8]| -> ControlFlow<()> {
-            result = self.committed(key, stored);
-            if result.is_ok() {
-                Continue(())
-            } else {
-                Break(())
-            }
+            let Err(stop) = self.committed(key, stored) else {
+                return Continue(());
+            };
+            result = Err(stop);
+            Break(())
         };
         let (stretch, are_past) = (stretch(group, span, direction), |stamps| {
             visibility.shows_all(stamps)
@@ -463,7 +469,7 @@ impl Walk<'_> {
     #[inline]
     fn make_room(&mut self, key: &[u8]) -> Result<(), Stop> {
         let is_full = self.rows >= self.settings.page_rows
-            || self.passed_bytes >= versions::MAX_PASSED_BYTES
+            || self.passed_bytes >= self.max_passed_bytes
             || self.effort.spent() >= PAGE_EFFORT
             || self.selector.size_bytes() + self.in_doubt_bytes >= self.settings.page_bytes;
         if self.selector.is_satisfied() || is_full && self.rows > 0 {

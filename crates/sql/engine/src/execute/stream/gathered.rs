@@ -5,11 +5,12 @@ use std::vec;
 
 use async_trait::async_trait;
 use base::host::Pool;
-use planner::{Aggregate, Sort};
+use planner::{Aggregate, Operator, Sort};
 use resources::Share;
 use resources::spill::{Sorted, Sorter};
 use types::{Merger, Output, Selected, Selection, Selector, SqlError};
 
+use super::read::Reading;
 use super::{Pulled, Source, Stream};
 use crate::execute::{Context, Parameters, Row};
 
@@ -166,6 +167,13 @@ impl Source for Grouping {
             let (selection, parameters) = (&self.aggregate.selection, &self.parameters);
             let mut input = Stream::open(&self.aggregate.input, parameters);
             let mut gathering = Gathering::new(selection, parameters);
+            for partial in &self.aggregate.partials {
+                let Operator::Read(read) = &partial.operator else {
+                    unreachable!("only a read gives partial groups")
+                };
+                cx.note_activity(partial.identity(), |activity| activity.loops += 1);
+                Box::pin(Reading::new(read, parameters).gather_into(cx, &mut gathering)).await?;
+            }
             while let Some(rows) = input.next(cx).await? {
                 let selector = Selector::new(selection, parameters);
                 let groups = cx.select(selector, &rows, Selector::feed_whole)?;

@@ -211,10 +211,23 @@ impl Reading {
     async fn group(&mut self, cx: &Context<'_>) -> Result<Finished, Failure> {
         let (selection, parameters) = (self.read.selection.clone(), self.parameters.clone());
         let mut gathering = Gathering::new(&selection, &parameters);
+        self.gather_into(cx, &mut gathering).await?;
+        Ok(gathering.finish(cx).await?)
+    }
+
+    /// Gives `gathering` the partial groups of every page.
+    pub async fn gather_into(
+        &mut self,
+        cx: &Context<'_>,
+        gathering: &mut Gathering<'_>,
+    ) -> Result<(), Failure> {
+        if let Feed::Unopened = self.feed {
+            self.feed = self.open(cx).await?;
+        }
         while let Some(page) = self.page(cx, cx.batch_rows()).await? {
             gathering.absorb(cx, page).await?;
         }
-        Ok(gathering.finish(cx).await?)
+        Ok(())
     }
 
     pub async fn page(

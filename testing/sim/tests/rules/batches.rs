@@ -64,6 +64,75 @@ fn a_drivers_batch_takes_a_few_round_trips() {
 }
 
 #[test]
+fn a_drivers_batch_takes_a_few_round_trips_under_a_statement_timeout() {
+    tell(async |bank| {
+        let mut db = client_of(bank).await;
+        db.execute("BEGIN; SET statement_timeout = '30s'")
+            .await
+            .unwrap();
+        let requests = repeated("INSERT INTO notes (amount) VALUES ($1)", |run| vec![run]);
+        let work = async { db.send(&requests, Protocol::Prepared).await.last().unwrap() };
+        let frames = frames_during(&bank.cluster, work).await;
+        assert!(frames < 40, "it took {frames}");
+    });
+}
+
+/// Each timeout has the batch given up at another point: in a draw, in a write, or between waves.
+#[test]
+fn a_batch_that_outlasts_its_share_of_a_timeout_leaves_no_trace() {
+    tell(async |bank| {
+        let mut db = client_of(bank).await;
+        let upsert = "INSERT INTO items (id, code, amount) VALUES ($1 % 5, $1 % 5, 20)
+            ON CONFLICT (id) DO UPDATE SET amount = items.amount + 1";
+        let requests = &repeated(upsert, |run| vec![run])[..40];
+        db.execute("BEGIN").await.unwrap();
+        db.send(requests, Protocol::Prepared).await.last().unwrap();
+        db.execute("ROLLBACK").await.unwrap();
+        (bank.cluster.network).set_conditions(Conditions {
+            latency: 2 * MILLISECOND..=2 * MILLISECOND,
+            ..Conditions::default()
+        });
+        for timeout in (100..300).step_by(20) {
+            let begin = format!("BEGIN; SELECT 1; SET LOCAL statement_timeout = {timeout}");
+            db.execute(&begin).await.unwrap();
+            db.send(requests, Protocol::Prepared).await.last().unwrap();
+            db.execute("COMMIT").await.unwrap();
+            let sum = db.integer("SELECT sum(amount)::bigint FROM items").await;
+            assert_eq!(sum, Ok(5 * 27), "{timeout} ms");
+            db.execute("DELETE FROM items").await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_batch_whose_shards_are_silent_times_out_on_time() {
+    tell(async |bank| {
+        let mut db = client_of(bank).await;
+        let requests = repeated("UPDATE parents SET total = 1 WHERE id = $1", |run| {
+            vec![run]
+        });
+        db.execute("BEGIN; SET statement_timeout = '2s'")
+            .await
+            .unwrap();
+        (db.send(&requests[..1], Protocol::Prepared).await.last()).unwrap();
+        (bank.cluster.data_nodes.iter()).for_each(|it| bank.cluster.isolate(it));
+        let began = bank.sim.now();
+        let failure = db
+            .send(&requests, Protocol::Prepared)
+            .await
+            .last()
+            .unwrap_err();
+        let took = bank.sim.now() - began;
+        bank.cluster.heal();
+        assert_eq!(failure.state(), Some("57014"));
+        assert!(
+            (2 * SECOND..2 * SECOND + 100 * MILLISECOND).contains(&took),
+            "{took:?}"
+        );
+    });
+}
+
+#[test]
 fn each_statement_of_a_drivers_batch_has_its_own_timeout() {
     tell(async |bank| {
         let mut db = client_of(bank).await;

@@ -13,19 +13,20 @@
 //! round names an earlier run's key therefore starts the next *wave*, which follows when that one is done.
 //!
 //! Nothing else that could tell the difference is dealt with here. A batch never waits for a lock, and if it
-//! meets one, or an error, or a missing parent, it is undone under a savepoint. Its caller then runs the
-//! statements one by one. So errors, the order of locks and timeouts are always those of the plain way.
+//! meets one, or an error, or a missing parent, or outlasts its time limit, it is undone under a savepoint. Its
+//! caller then runs the statements one by one. So errors, the order of locks and timeouts are those of the plain way.
 
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::Poll;
+use std::time::Duration;
 
 use base::{HashMap, Key};
 use catalog::Oid;
 use coordinator::{Isolation, Transaction, Written};
 use planner::{Batchable, Changes, Root, Write};
-use types::Value;
+use types::{SqlError, Value};
 
 use super::routine::{Collector, Rows};
 use super::services::oid_named;
@@ -112,6 +113,7 @@ impl Executor {
         &self,
         plan: &Permitted,
         parameters: &[Parameters],
+        time_limit: Option<Duration>,
         session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<Option<Vec<RunResult>>, Failure> {
@@ -132,8 +134,11 @@ impl Executor {
             let (run, mailbox) = (Run::new(plan, &parameters[0], txn), Mailbox::default());
             let mut cx = Context::new(self, session_state, &run, txn);
             cx.batch = Some(&mailbox);
-            cx.run_in_waves((write, batchable), parameters, &mailbox)
-                .await
+            let work = cx.run_in_waves((write, batchable), parameters, &mailbox);
+            match time_limit {
+                Some(limit) => Box::pin(self.give_up_after(limit, work)).await,
+                None => work.await,
+            }
         };
         // One run may have missed a row of a commit that an earlier run has seen.
         let is_mixed = tracker.is_some_and(|it| it.is_mixed());
@@ -155,6 +160,18 @@ impl Executor {
         txn.release_savepoint(depth);
         (session_state.draws.borrow_mut()).end_batch(draws, results.is_some());
         Ok(results)
+    }
+
+    /// `work` gets a stack of its own, so that it can be dropped in the middle of a computation too.
+    async fn give_up_after<T>(
+        &self,
+        limit: Duration,
+        work: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        let outcome = self.host.timeout(limit, self.host.contain(work)).await;
+        outcome
+            .map_err(|_| out_of_order())?
+            .map_err(SqlError::from)?
     }
 }
 

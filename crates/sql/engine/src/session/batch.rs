@@ -4,6 +4,9 @@
 //! The executor then tries to [run them together](crate::execute::Executor::run_batch), and each later Execute
 //! is answered with the result that it has waiting. Nothing can commit between two of them, so if one fails for
 //! another reason, such as a cancel, the rollback takes back those that have run ahead of it too.
+//!
+//! The batch runs on the clock of its first Execute. Under a `statement_timeout` it is given up after a small part
+//! of that, and the statements are then run one by one, each with its own deadline.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -20,6 +23,8 @@ use crate::{CommandTag, Failure, Lookahead, Origin, Prepared, RowSink};
 
 /// A transaction that starts with fewer runs than this may be one that is sent whole.
 const MIN_OPENING_RUNS: usize = 16;
+/// A batch may take one in this many parts of a `statement_timeout`. Its first statement keeps the rest.
+const TIMEOUT_PARTS: u32 = 8;
 
 /// What is known of the next few Executes.
 pub(super) enum Batch {
@@ -36,9 +41,7 @@ impl Session {
     pub fn fewest_for_a_batch(&self, prepared: &Prepared) -> Option<usize> {
         use Statement::{Delete, Insert, Update};
         let is_write = matches!(prepared.statement(), Insert(_) | Update(_) | Delete(_));
-        // The first run's timeout would have to cover them all.
-        let is_timed = self.statement_timeout().is_some();
-        (is_write && !is_timed && self.batch.is_none()).then_some(())?;
+        (is_write && self.batch.is_none()).then_some(())?;
         match self.transaction {
             Some(_) => Some(MIN_BATCH_RUNS),
             None => self
@@ -109,11 +112,12 @@ impl Session {
         }
         // A bound statement's parameters go to its plan unchanged, so one admission serves them all.
         let plan = runner.admit().await?.plan;
+        let time_limit = self.statement_timeout().map(|it| it / TIMEOUT_PARTS);
         let (executor, txn) = (self.engine.executor(), self.transaction.as_mut());
         let txn = txn.expect("it has begun");
         Ok(
             match executor
-                .run_batch(&plan, parameters, &self.session_state, txn)
+                .run_batch(&plan, parameters, time_limit, &self.session_state, txn)
                 .await?
             {
                 Some(results) => Batch::Done(plan.plan().clone(), results.into()),

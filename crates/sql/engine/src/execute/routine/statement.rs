@@ -192,7 +192,7 @@ impl<'a> Nest<'a> {
             return Ok(false);
         }
         let txn = self.txn.live_mut()?;
-        let batch = (self.executor).run_batch(&plan, parameters, self.session_state, txn);
+        let batch = (self.executor).run_batch(&plan, parameters, None, self.session_state, txn);
         Ok(Box::pin(batch).await?.is_some())
     }
 

@@ -276,6 +276,13 @@ fn a_further_read_by_key() {
     check_statement("BEGIN", READ, [31.0, 22_000.0]);
 }
 
+/// A range asks every shard for a page, so it costs as much as several reads by key.
+#[test]
+fn a_further_short_range() {
+    let sql = "SELECT balance FROM accounts WHERE id BETWEEN $1 AND $1 + 99";
+    check_statement("BEGIN", sql, [565.0, 145_000.0]);
+}
+
 #[test]
 fn a_further_update_by_key() {
     check_statement("BEGIN", PAY, [42.0, 25_000.0]);

@@ -182,12 +182,20 @@ impl Extent {
             if is_among_tombstones {
                 continue;
             }
-            let is_inner = place > first && place + 1 < after;
-            let mut rows = self.leaves[place].rows();
+            let leaf = &self.leaves[place];
+            let low = if place > first {
+                0
+            } else {
+                leaf.rows_before(start)
+            };
+            let high = if place + 1 < after {
+                leaf.len()
+            } else {
+                leaf.rows_before(end)
+            };
+            let mut rows = (low..high).map(|it| leaf.row(it));
             while let Some((key, value)) = direction.next(&mut rows) {
-                if is_inner || (start..end).contains(&key) {
-                    visitor(key, value)?;
-                }
+                visitor(key, value)?;
             }
         }
         ControlFlow::Continue(())

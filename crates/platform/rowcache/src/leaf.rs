@@ -97,6 +97,12 @@ impl Leaf {
         (0..self.len()).map(|place| self.row(place))
     }
 
+    /// How many of its keys are less than `key`.
+    pub fn rows_before(&self, key: &[u8]) -> usize {
+        let places: [u8; MAX_ROWS] = std::array::from_fn(|place| place as u8);
+        places[..self.len()].partition_point(|place| self.row((*place).into()).0 < key)
+    }
+
     pub fn first_key(&self) -> &[u8] {
         self.row(0).0
     }
@@ -127,7 +133,7 @@ impl Leaf {
     /// A copy in which `key` has `value`, unless that would not fit in one leaf.
     pub fn with(&self, key: &[u8], value: &[u8]) -> Option<Self> {
         let (count, found) = (self.len(), self.find(key));
-        let place = found.unwrap_or_else(|| self.rows().take_while(|it| it.0 < key).count());
+        let place = found.unwrap_or_else(|| self.rows_before(key));
         // The old rows that follow it begin at this place, and it takes the room of those between.
         let next = place + usize::from(found.is_some());
         let start_of = |place: usize| self.offset(2 * place);

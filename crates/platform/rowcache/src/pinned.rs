@@ -31,24 +31,47 @@ impl Pinned {
             false => &[],
         }
     }
+}
 
-    /// In order. None is empty.
-    fn pieces<'a>(&'a self, stretch: Stretch<'a>) -> Vec<Piece<'a>> {
-        let (mut pieces, mut reached) = (Vec::new(), stretch.start);
-        let clip = |key: &'a [u8]| stretch.end.map_or(key, |end| end.min(key));
-        for extent in self.extents_from(stretch.group, stretch.space, stretch.start) {
-            let (start, end) = (reached.max(&extent.start), clip(&extent.end));
-            if start >= end {
-                break;
-            }
-            pieces.extend((reached < start).then_some(Piece::Gap(reached, Some(start))));
-            pieces.push(Piece::Held(extent, (start, end)));
-            reached = end;
+/// The parts of `stretch` that `extents` hold, and the gaps between them, in order. None is empty.
+/// The first extent ends after the start of the stretch.
+fn pieces<'a>(extents: &'a [Arc<Extent>], stretch: Stretch<'a>) -> Vec<Piece<'a>> {
+    let (mut pieces, mut reached) = (Vec::new(), stretch.start);
+    let clip = |key: &'a [u8]| stretch.end.map_or(key, |end| end.min(key));
+    for extent in extents {
+        let (start, end) = (reached.max(&extent.start), clip(&extent.end));
+        if start >= end {
+            break;
         }
-        let has_rest = stretch.end.is_none_or(|end| reached < end);
-        pieces.extend(has_rest.then_some(Piece::Gap(reached, stretch.end)));
-        pieces
+        pieces.extend((reached < start).then_some(Piece::Gap(reached, Some(start))));
+        pieces.push(Piece::Held(extent, (start, end)));
+        reached = end;
     }
+    let has_rest = stretch.end.is_none_or(|end| reached < end);
+    pieces.extend(has_rest.then_some(Piece::Gap(reached, stretch.end)));
+    pieces
+}
+
+/// Walks `stretch` in `extents` alone, and returns false if it comes to a gap.
+pub fn walk_extents(
+    extents: &[Arc<Extent>],
+    stretch: Stretch<'_>,
+    are_past: &ArePast<'_>,
+    visitor: &mut Visitor<'_>,
+) -> bool {
+    let mut pieces = pieces(extents, stretch).into_iter();
+    while let Some(piece) = stretch.direction.next(&mut pieces) {
+        let Piece::Held(extent, keys) = piece else {
+            return false;
+        };
+        if extent
+            .walk(keys, stretch.direction, are_past, visitor)
+            .is_break()
+        {
+            break;
+        }
+    }
+    true
 }
 
 impl View for Pinned {
@@ -63,34 +86,17 @@ impl View for Pinned {
         self.walk_present(stretch, &|_| false, visitor)
     }
 
-    fn walk_in_memory(
-        &self,
-        stretch: Stretch<'_>,
-        are_past: &ArePast<'_>,
-        visitor: &mut Visitor<'_>,
-    ) -> bool {
-        let mut pieces = self.pieces(stretch).into_iter();
-        while let Some(piece) = stretch.direction.next(&mut pieces) {
-            let Piece::Held(extent, keys) = piece else {
-                return false;
-            };
-            if extent
-                .walk(keys, stretch.direction, are_past, visitor)
-                .is_break()
-            {
-                break;
-            }
-        }
-        true
-    }
-
     fn walk_present(
         &self,
         stretch: Stretch<'_>,
         are_past: &ArePast<'_>,
         visitor: &mut Visitor<'_>,
     ) -> Result<(), DiskError> {
-        let (mut pieces, mut flow) = (self.pieces(stretch).into_iter(), ControlFlow::Continue(()));
+        let extents = self.extents_from(stretch.group, stretch.space, stretch.start);
+        let (mut pieces, mut flow) = (
+            pieces(extents, stretch).into_iter(),
+            ControlFlow::Continue(()),
+        );
         while flow.is_continue()
             && let Some(piece) = stretch.direction.next(&mut pieces)
         {

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use storage::{
-    Batch, CompactionFilter, DiskError, ReadJob, SharedStore, Space, Store, Stretch, View, Visitor,
+    ArePast, Batch, CompactionFilter, DiskError, ReadJob, SharedStore, Space, Store, Stretch, View,
+    Visitor,
 };
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
@@ -18,12 +19,14 @@ use crate::Settings;
 use crate::budget::Budget;
 use crate::fetcher::{self, Fetcher, Miss};
 use crate::group::Group;
-use crate::pinned::Pinned;
+use crate::pinned::{Pinned, walk_extents};
 
 /// Each group nominates the least used of this many extents for an eviction.
 const CANDIDATES: usize = 4;
 /// To make room among single rows, a group's hand passes this many at a time.
 const SINGLES_IN_A_STEP: usize = 256;
+/// A walk in memory takes the extents of about this many rows, and gives up beyond them.
+const ROWS_WALKED_IN_MEMORY: usize = 1024;
 
 /// What all threads share.
 pub struct Cache {
@@ -117,6 +120,22 @@ impl View for CachedStore {
 
     fn walk(&self, stretch: Stretch<'_>, visitor: &mut Visitor<'_>) -> Result<(), DiskError> {
         self.beneath.walk(stretch, visitor)
+    }
+
+    fn walk_in_memory(
+        &self,
+        stretch: Stretch<'_>,
+        are_past: &ArePast<'_>,
+        visitor: &mut Visitor<'_>,
+    ) -> bool {
+        if stretch.space != Space::Latest {
+            return false;
+        }
+        // The group's lock is not held during the walk, since the visitor may read.
+        let extents = self.with(stretch.group, |it| {
+            it.residents.pin(stretch, ROWS_WALKED_IN_MEMORY)
+        });
+        walk_extents(&extents, stretch, are_past, visitor)
     }
 
     fn first_replaced_after(

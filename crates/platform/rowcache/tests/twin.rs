@@ -83,6 +83,11 @@ impl Twin {
     }
 
     fn agrees_on(&self, view: &dyn View, walk: &Walk) -> bool {
+        self.agrees_on_a_walk(view, walk, false)
+    }
+
+    /// A walk that `is_in_memory` may give up, but only after the right rows.
+    fn agrees_on_a_walk(&self, view: &dyn View, walk: &Walk, is_in_memory: bool) -> bool {
         let mut found = Vec::new();
         let mut collect = |key: &[u8], value: &[u8]| {
             found.push(((walk.group, key.to_vec()), value.to_vec()));
@@ -92,14 +97,21 @@ impl Twin {
                 ControlFlow::Continue(())
             }
         };
-        view.walk(walk.stretch(), &mut collect).unwrap();
+        let is_whole = match is_in_memory {
+            true => view.walk_in_memory(walk.stretch(), &|_| false, &mut collect),
+            false => view
+                .walk(walk.stretch(), &mut collect)
+                .map(|()| true)
+                .unwrap(),
+        };
+        let limit = if is_whole { walk.limit } else { found.len() };
         let mut within = self.0.iter().filter(|((group, key), _)| {
             *group == walk.group
                 && *key >= walk.start
                 && walk.end.as_ref().is_none_or(|end| key < end)
         });
         let expected = std::iter::from_fn(|| walk.direction.next(&mut within));
-        (found.iter().map(|(key, value)| (key, value))).eq(expected.take(walk.limit))
+        (found.iter().map(|(key, value)| (key, value))).eq(expected.take(limit))
     }
 }
 
@@ -160,6 +172,7 @@ fn agrees_with_the_twin(seed: u64) -> bool {
                 agrees &= twin.agrees_on_keys(&*store, group, &random);
                 if random.chance(0.1) {
                     let walk = Walk::draw(group, &random);
+                    agrees &= twin.agrees_on_a_walk(&*store, &walk, true);
                     let view = store.freeze_for(walk.stretch(), random.pick(&[0, 10, 1000]));
                     views.push((view, twin.clone(), walk));
                 }

@@ -96,7 +96,8 @@ impl Shards {
                     };
                     return responder.reply(&answer);
                 }
-                let answer = Box::pin(responder.unless_cancelled(shards.answer(route, verb, work)));
+                let answer = base::boxed(|| shards.answer(route, verb, work));
+                let answer = responder.unless_cancelled(answer);
                 if let Some(answer) = answer.await {
                     responder.reply(&answer);
                 }

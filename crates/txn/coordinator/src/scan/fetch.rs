@@ -152,13 +152,14 @@ impl Fetches {
         };
         let (room, order) = (self.room.clone(), self.merge_order.clone());
         let host = self.host().clone();
-        let fetch = async move {
+        // Boxed, since the task below would hold it twice over, and is copied as it is spawned.
+        let fetch = base::boxed(|| async move {
             let (mut fetched, room) = within_room(room, read).await?;
             if let Some(order) = order.filter(|_| room.is_some()) {
                 fetched.compact(&order, &host).await?;
             }
             Ok::<_, TxnError>((fetched, room))
-        };
+        });
         let trip = self.meter.leave_for([route.shard]);
         self.shared.host.spawn(async move {
             let dropped = async {

@@ -1,6 +1,7 @@
 //! Runs a selection over one page of a span: off the node's thread, unless the page is short.
 //!
-//! The store and the locks are captured in one instant. Rows in doubt go back to the coordinator
+//! The store and the locks are captured in one instant. A short page is read in that instant, so the store
+//! is frozen only for the others. Rows in doubt go back to the coordinator
 //! with both their versions, so a scan is never repeated and never waits for a writer. A page is
 //! abandoned when its caller stops waiting for it.
 
@@ -15,7 +16,7 @@ use base::host::Pool;
 use base::{Direction, GroupId, Host, Key, KeySpan, SlotRange, Timestamp, codec};
 use bytes::Bytes;
 use protocol::{Caller, Found, InDoubtRow, Page, PageEnd, Refusal, Scan, ScanNewest, too_large};
-use storage::{DiskError, Space, Stretch, View};
+use storage::{DiskError, Space, Store, Stretch, View};
 use tokio::sync::Semaphore;
 use types::{Output, Selector, SqlError};
 
@@ -92,10 +93,6 @@ async fn read_page(leader: &Rc<Leader>, mut request: Scan) -> Result<Walked, Ref
     let (txn, view) = (request.caller.txn, leader.read_view(request.caller));
     let has_view = view.is_some();
     let capture = Capture {
-        store: (leader.node.store).freeze_for(
-            stretch(leader.group(), &request.span, request.direction),
-            settings.page_rows,
-        ),
         group: leader.group(),
         slots: leader.slots,
         visibility,
@@ -106,14 +103,12 @@ async fn read_page(leader: &Rc<Leader>, mut request: Scan) -> Result<Walked, Ref
         settings,
         max_reply_bytes: 2 * leader.node.host.limits().row_bytes(),
     };
-    let page = match capture.read_if_short() {
+    let node = &leader.node;
+    let page = match capture.read_if_short(&*node.store) {
         Some(page) => Ok(page),
         None => {
-            (leader
-                .node
-                .page_turns
-                .take(txn, read_in_turn(&leader.node, capture.into())))
-            .await
+            let frozen = capture.freeze(&*node.store);
+            Box::pin(node.page_turns.take(txn, read_in_turn(node, frozen))).await
         }
     };
     let page = leader.node.host.or_halt(page.map_err(SqlError::from)?);
@@ -138,9 +133,20 @@ fn stretch(group: GroupId, span: &KeySpan, direction: Direction) -> Stretch<'_> 
     }
 }
 
-/// All that a page is read from, as of one instant.
-struct Capture {
+/// A capture with the store of the same instant, for another thread to read.
+struct FrozenCapture {
+    capture: Capture,
     store: Box<dyn View + Send + Sync>,
+}
+
+impl FrozenCapture {
+    fn read(&self, max_bytes: usize) -> Option<Reading> {
+        self.capture.read(&*self.store, max_bytes, false)
+    }
+}
+
+/// All that a page is read from but the store, as of one instant.
+struct Capture {
     group: GroupId,
     slots: SlotRange,
     visibility: Visibility,
@@ -162,18 +168,14 @@ type Reading = Result<Result<Walked, SqlError>, DiskError>;
 
 /// A page that proves wide is read again once it has a place. Its reply takes long to copy, so that
 /// is made in a turn of its own.
-async fn read_in_turn(node: &DataNode, capture: Arc<Capture>) -> Result<Reading, Fault> {
+async fn read_in_turn(node: &DataNode, capture: Arc<FrozenCapture>) -> Result<Reading, Fault> {
     let host = &node.host;
     if let Some(reading) = read_narrow_page(host, capture.clone()).await? {
         return Ok(reading);
     }
     let read_in = async |places: &Semaphore, pool, budget| {
         let (_place, capture) = (places.acquire().await, capture.clone());
-        let read = move || {
-            capture
-                .read(usize::MAX, false)
-                .expect("it may be of any width")
-        };
+        let read = move || capture.read(usize::MAX).expect("it may be of any width");
         let reading = host.compute_in(pool, budget, read).await?;
         host.give_way().await;
         Ok(reading)
@@ -198,8 +200,11 @@ async fn read_in_turn(node: &DataNode, capture: Arc<Capture>) -> Result<Reading,
 }
 
 /// A page that proves costly is begun again in another pool, where it delays no audit.
-async fn read_narrow_page(host: &Host, capture: Arc<Capture>) -> Result<Option<Reading>, Fault> {
-    let read = move || capture.read(WIDE_BYTES, false);
+async fn read_narrow_page(
+    host: &Host,
+    capture: Arc<FrozenCapture>,
+) -> Result<Option<Reading>, Fault> {
+    let read = move || capture.read(WIDE_BYTES);
     match (host.compute_in(Pool::Brief, BRIEF_EFFORT, read.clone())).await {
         Err(Fault::TooCostly) => host.compute(PAGE_EFFORT + BUDGET, read).await,
         reading => reading,
@@ -207,20 +212,28 @@ async fn read_narrow_page(host: &Host, capture: Arc<Capture>) -> Result<Option<R
 }
 
 impl Capture {
+    fn freeze(self, store: &dyn Store) -> Arc<FrozenCapture> {
+        let stretch = stretch(self.group, &self.request.span, self.request.direction);
+        Arc::new(FrozenCapture {
+            store: store.freeze_for(stretch, self.settings.page_rows),
+            capture: self,
+        })
+    }
+
     /// Handing a page to another thread and back takes longer than reading a few rows that are in memory.
-    fn read_if_short(&self) -> Option<Reading> {
+    fn read_if_short(&self, store: &dyn View) -> Option<Reading> {
         let has_few_pieces = self
             .request
             .pieces
             .as_ref()
             .is_none_or(|it| it.len() <= SHORT_ROWS / 4);
         has_few_pieces
-            .then(|| effort::within(SHORT_EFFORT, || self.read(SHORT_BYTES, true)).ok()?)?
+            .then(|| effort::within(SHORT_EFFORT, || self.read(store, SHORT_BYTES, true)).ok()?)?
     }
 
     /// Gives up if a row, or the page, is larger than `max_bytes`, or if it must be short and is not.
-    fn read(&self, max_bytes: usize, must_be_short: bool) -> Option<Reading> {
-        let (store, group) = (&*self.store, self.group);
+    fn read(&self, store: &dyn View, max_bytes: usize, must_be_short: bool) -> Option<Reading> {
+        let group = self.group;
         let (selection, parameters) = match self.request.selection.unpack() {
             Ok(unpacked) => unpacked,
             Err(error) => return Some(Ok(Err(error))),

@@ -272,6 +272,23 @@ fn a_carried_commit_saves_two_hops_or_four() {
     assert!(wrong.is_empty(), "{wrong:#?}");
 }
 
+/// The row, its unique entry, its other entry and its parents' locks share one round trip.
+#[test]
+fn a_rows_indexes_add_no_hop_to_its_insert() {
+    let indexed = "INSERT INTO payments (id, request, payer, payee)
+        VALUES (md5($3::bigint::text)::uuid, $3, $1, $2)";
+    for begin in [BEGIN, BEGIN_READ_COMMITTED] {
+        let [plain, indexed] = [RECORD, indexed].map(|it| {
+            hops(
+                &[begin, DEBIT, it, COMMIT],
+                Pace::OneAtATime,
+                Protocol::Prepared,
+            )
+        });
+        assert_eq!(indexed, plain, "{begin}");
+    }
+}
+
 /// For how many hops each of a crowd's transfers keeps the others from the account that all pay.
 fn hops_while_a_hot_row_is_locked(declaration: &str, statements: &[&str]) -> u32 {
     const CLIENTS: i64 = 48;

@@ -30,7 +30,7 @@ impl Transaction {
             let tried = rest[..window.clamp(run, rest.len())].to_vec();
             window = tried.len();
             let outcome = if window > run {
-                self.write_all_or_none(found, tried).await?
+                (self.write_all_or_none(found, tried, TxnError::is_for_want_of_waiting)).await?
             } else {
                 let terms = Terms {
                     is_in_order: true,
@@ -47,6 +47,37 @@ impl Transaction {
             (first_stale, window) = (first_stale.or(stale), 2 * window);
         }
         first_stale.map_or(Ok(all), |key| Err(TxnError::Conflict(key)))
+    }
+
+    /// Makes rounds of changes in one round trip, and returns the answers to the `first`. `None`, with nothing done,
+    /// if they must be made in turn: one would have had to wait, or has met an error that an earlier one's might precede.
+    pub async fn write_rounds_at_once(
+        &mut self,
+        found: Found<'_>,
+        first: &[(Key, Change)],
+        later: &[Vec<(Key, Change)>],
+    ) -> Result<Option<Vec<Written>>, TxnError> {
+        let may_wait = self.may_wait();
+        let gives_back = |error: &TxnError| match error {
+            TxnError::Duplicate(key) => first.iter().all(|(other, _)| other != key),
+            TxnError::Interrupted(_) => may_wait && error.is_for_want_of_waiting(),
+            // It never waits, so this would be a bug, which a second try would hide.
+            TxnError::Deadlock => false,
+            _ => true,
+        };
+        let all = first
+            .iter()
+            .chain(later.iter().flatten())
+            .cloned()
+            .collect();
+        match self.write_all_or_none(found, all, gives_back).await? {
+            Some((_, Some(stale))) => Err(TxnError::Conflict(stale)),
+            Some((mut written, None)) => {
+                written.truncate(first.len());
+                Ok(Some(written))
+            }
+            None => Ok(None),
+        }
     }
 
     /// Makes the changes of several statements at once, or fails if any would have to wait. It must be under
@@ -81,11 +112,12 @@ impl Transaction {
         (slots.take_while(|slot| first.is_some_and(|it| it.contains(*slot)))).count()
     }
 
-    /// `None` if it would have had to wait, and so has left no trace.
+    /// `None` if it has met an error that `gives_back`, and so has left no trace. It never waits.
     async fn write_all_or_none(
         &mut self,
         found: Found<'_>,
         changes: Vec<(Key, Change)>,
+        gives_back: impl Fn(&TxnError) -> bool,
     ) -> Result<Option<(Vec<Written>, Option<Key>)>, TxnError> {
         let depth = self.savepoints();
         self.set_savepoint();
@@ -94,7 +126,7 @@ impl Transaction {
             ..Terms::default()
         };
         let outcome = match self.write_past_stale(found, terms, changes).await {
-            Err(error) if error.is_for_want_of_waiting() => {
+            Err(error) if gives_back(&error) => {
                 base::rare!("txn: rows that were locked out of turn are given back");
                 self.undo_unseen(depth).await.map(|()| None)
             }

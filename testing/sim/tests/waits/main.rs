@@ -9,6 +9,7 @@ mod default_level;
 mod disturbed_calls;
 mod dumps;
 mod extensions;
+mod indexed_inserts;
 mod late_grants;
 mod later_rows;
 mod local_locks;

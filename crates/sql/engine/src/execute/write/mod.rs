@@ -10,6 +10,7 @@
 
 mod after_statement;
 mod arrivals;
+mod at_once;
 mod builder;
 mod cascade;
 mod change;
@@ -103,13 +104,21 @@ impl Context<'_> {
                 .await
                 .map(|()| Vec::new());
         };
-        let mut written = self.send_round(table, first).await?;
+        let (mut later, mut written) = (Vec::from_iter(rounds), None);
+        if !later.is_empty() {
+            written = Box::pin(self.try_rounds_at_once(table, &first, &later)).await?;
+            later.retain(|_| written.is_none());
+        }
+        let mut written = match written {
+            Some(written) => written,
+            None => self.send_round(table, first).await?,
+        };
         if !links.is_empty() {
             let locks = written.drain(written.len() - links.len()..);
             let missing = (links.into_iter().zip(locks)).filter(|it| it.1 == Written::Unmatched);
             self.doubt(missing.map(|(link, _)| link).filter(|it| !it.may_dangle))?;
         }
-        for round in rounds {
+        for round in later {
             self.send_round(table, round).await?;
         }
         self.change_log()

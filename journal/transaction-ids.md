@@ -25,6 +25,18 @@ Three runs of `BEGIN; INSERT; COMMIT`, in turn with and without the id, on a deb
 
 So such a transaction takes about 2.7 times as long: its own work, the registration, and the wait for its id, which leads by twice a registration's usual time. A longer transaction hides that wait. A blind commit would make the registration cheaper, and was not tried.
 
+### A shorter lead
+
+The lead need only cover the time until the registration is *stamped*, and the oracle syncs after that. Twice the whole registration was therefore far too long, by more the slower the disks were.
+It is now twice the time until the stamp, or the whole registration's time if that is longer, which costs nothing. The commit also deletes the id's row while it asks whether the id has passed, and not afterwards.
+
+In the simulator, with commits carried, a one-row transaction takes 13 hops. With its id it took 24, and now takes 22. If a sync lasts ten hops, it takes 23 without an id and 42 with one, which is 1.8 times, and none of that is a wait for the id.
+This was not timed on real processes.
+
+What is left is the registration's own commit. Giving out the id before that ends would hide it, but a registration that came late would then have to fail its transaction, at every failover and every stall.
+
+### Limits
+
 All the rows are in one slot, so that a poll asks one shard. That shard bounds how many such transactions the cluster can make. Spreading them over a few slots would lift the bound, and was not needed to make outboxes work.
 
 Registering only in databases that poll would have spared those who call `txid_current()` for an audit trail. It needs a setting that is safe only if it is made before any writer starts, which is the kind of rule that gets broken.

@@ -289,6 +289,38 @@ fn a_rows_indexes_add_no_hop_to_its_insert() {
     }
 }
 
+/// Registering an id is a commit of seven hops and one sync, and its row is deleted in two more hops.
+/// The id has passed by then, however slow the disks are.
+#[test]
+fn a_transaction_does_not_wait_for_its_id_to_pass() {
+    const SYNC_HOPS: u32 = 10;
+    let sim = Sim::new(0);
+    let [plain, audited] = sim.run(async {
+        let cluster = start_carrying(&sim, oracle::CARRIED_BYTES_PER_SECOND).await;
+        for member in cluster.members() {
+            (member.drive()).set_latency(SYNC_HOPS * HOP..=SYNC_HOPS * HOP);
+        }
+        let mut client = cluster.connect(0).await.unwrap();
+        let audited = "INSERT INTO transfers VALUES ($3, $1, $2, txid_current() % 100 + 1)";
+        let mut least = [u32::MAX; 2];
+        for (id, (place, insert)) in (1..=40).zip([RECORD, audited].iter().enumerate().cycle()) {
+            let requests = [BEGIN, insert, COMMIT].map(|it| request(it, [1, 2, id]));
+            sim.sleep(20 * HOP).await;
+            let began = sim.now();
+            run(&mut client, &requests, Pace::OneAtATime, Protocol::Prepared).await;
+            // The first few teach the coordinator how long a registration takes.
+            if id > 20 {
+                least[place] = least[place].min((sim.now() - began).div_duration_f64(HOP) as u32);
+            }
+        }
+        least
+    });
+    assert!(
+        audited <= plain + SYNC_HOPS + 9,
+        "{audited} hops, against {plain}"
+    );
+}
+
 /// For how many hops each of a crowd's transfers keeps the others from the account that all pay.
 fn hops_while_a_hot_row_is_locked(declaration: &str, statements: &[&str]) -> u32 {
     const CLIENTS: i64 = 48;

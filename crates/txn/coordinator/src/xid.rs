@@ -23,6 +23,7 @@ use std::time::Duration;
 
 use base::{TableId, Timestamp};
 use futures_lite::future::or;
+use futures_util::future::try_join;
 use protocol::{Change, IfHeld, Written};
 use tokio::sync::oneshot;
 use types::{Selected, Value, XidSnapshot, key};
@@ -66,24 +67,9 @@ impl Transaction {
         let Some(record) = self.xid.get().and_then(|it| it.record) else {
             return Ok(());
         };
-        let (coordinator, oracle) = (Coordinator(self.shared.clone()), &self.shared.oracle);
-        loop {
-            let now = self
-                .shared
-                .while_holding_locks(oracle.now())
-                .await?
-                .timestamp;
-            match record.xid.0.checked_sub(now.0) {
-                Some(nanoseconds) => {
-                    self.shared
-                        .host
-                        .sleep(Duration::from_nanos(nanoseconds))
-                        .await
-                }
-                None => break,
-            }
-        }
+        let coordinator = Coordinator(self.shared.clone());
         if !self.has_changed_rows {
+            coordinator.await_passing(record.xid).await?;
             if coordinator.remove(record).await.is_ok() {
                 self.xid.get().inspect(|it| it.note_removed());
             }
@@ -91,7 +77,8 @@ impl Transaction {
         }
         // Its change log goes beside its own rows, and not to the one shard of the ids.
         let slot = self.log.slot;
-        let written = self.write(record.removal()).await?;
+        let passing = coordinator.await_passing(record.xid);
+        let (written, ()) = try_join(self.write(record.removal()), passing).await?;
         self.log.slot = slot;
         match written[..] {
             [Written::Mutated] => Ok(()),
@@ -101,10 +88,31 @@ impl Transaction {
     }
 }
 
+/// The lead that would have suited a registration which began at `tag`, and `took` so long in all.
+///
+/// It must cover the time until the `commit` is stamped, which comes before the oracle's sync, so that is
+/// allowed twice over. And a lead that has passed when the registration ends delays nobody.
+fn suitable_lead(tag: Timestamp, commit: Option<Timestamp>, took: Duration) -> Duration {
+    let until_stamped = commit.map_or(took, |it| Duration::from_nanos(it.0.saturating_sub(tag.0)));
+    took.max(2 * until_stamped)
+}
+
 impl Coordinator {
+    /// Returns once the oracle has issued a timestamp above `xid`.
+    async fn await_passing(&self, xid: Timestamp) -> Result<(), TxnError> {
+        let shared = &self.0;
+        loop {
+            let now = shared.while_holding_locks(shared.oracle.now()).await?;
+            let Some(nanoseconds) = xid.0.checked_sub(now.timestamp.0) else {
+                return Ok(());
+            };
+            shared.host.sleep(Duration::from_nanos(nanoseconds)).await;
+        }
+    }
+
     async fn register(&self) -> Result<Xid, TxnError> {
-        let (host, usual_time) = (&self.0.host, &self.0.xids.usual_time);
-        let mut lead = MIN_LEAD.max(2 * usual_time.get());
+        let (host, usual_lead) = (&self.0.host, &self.0.xids.usual_lead);
+        let mut lead = MIN_LEAD.max(usual_lead.get());
         for _ in 0..MAX_REGISTRATIONS {
             let mut txn = self.begin_beside_locks().await?;
             let (began, tag) = (host.now(), txn.snapshot());
@@ -123,13 +131,11 @@ impl Coordinator {
             };
             let outcome = insertion.await;
             // One slow registration must not make the next commits wait for their ids.
-            let took = (host.now() - began).min(4 * lead);
-            usual_time.update(|usual| {
-                if usual.is_zero() {
-                    took
-                } else {
-                    (7 * usual + took) / 8
-                }
+            let commit = outcome.as_ref().ok().copied().flatten();
+            let suitable = suitable_lead(tag, commit, host.now() - began).min(8 * lead);
+            usual_lead.update(|usual| match usual.is_zero() {
+                true => suitable,
+                false => (7 * usual + suitable) / 8,
             });
             match outcome {
                 Ok(Some(commit))
@@ -143,7 +149,7 @@ impl Coordinator {
                 }
                 Ok(_)
                 | Err(TxnError::Duplicate(_) | TxnError::Conflict(_) | TxnError::OutcomeUnknown) => {
-                    lead = 2 * lead.max(took);
+                    lead = suitable.max(2 * lead);
                 }
                 Err(error) => return Err(error),
             }

@@ -15,8 +15,8 @@ pub(crate) const PREFIX: &str = "xid";
 /// What one thread remembers.
 #[derive(Default)]
 pub struct Xids {
-    /// How long its registrations have lately taken.
-    pub(crate) usual_time: Cell<Duration>,
+    /// The average of the leads that would have suited its latest registrations.
+    pub(crate) usual_lead: Cell<Duration>,
     /// The latest snapshot that it has looked at, and the ids that were open then, in order.
     pub(crate) latest: RefCell<(Timestamp, Vec<Record>)>,
     pub(crate) is_reaping: Cell<bool>,

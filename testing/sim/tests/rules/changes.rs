@@ -57,6 +57,11 @@ impl Bank<'_> {
         join_all((0..times).map(pay)).await;
     }
 
+    async fn allow_overdrafts(&self) {
+        let sql = "ALTER TABLE accounts DROP CONSTRAINT accounts_balance_check";
+        self.teller().await.run(sql).await.unwrap();
+    }
+
     fn check_payments(&self, changes: &[Change], times: i64) {
         let commits = Vec::from_iter(changes.chunk_by(|a, b| a.commit == b.commit));
         assert_eq!(commits.len() as i64, times);
@@ -172,6 +177,109 @@ fn a_reader_that_falls_behind_the_tail_misses_nothing() {
             bank.sim.sleep(300 * MILLISECOND).await;
         }
         bank.check_payments(&bank.drain(&mut stream).await, 20);
+    });
+}
+
+/// Payments never stop, and the reader takes less of them than come, until it is many tails behind.
+/// Each shard's tail holds a few seconds of them, and a page holds two changes.
+async fn lag_behind_payments(bank: &Bank<'_>, stream: &mut Stream, rounds: i64) -> Vec<Change> {
+    let mut changes = Vec::new();
+    for round in 0..rounds {
+        bank.pay_both(2).await;
+        bank.sim.sleep(250 * MILLISECOND).await;
+        if round % 2 == 0 {
+            changes.extend(stream.next().await.unwrap().changes);
+        }
+    }
+    changes
+}
+
+fn tell_of_a_short_tail(bugs: &[&'static str], story: impl AsyncFn(&Bank)) {
+    let mut settings = Settings::default();
+    (settings.shard.max_tail_bytes, settings.shard.page_bytes) = (3000, 100);
+    tell_with(settings, bugs, async |bank| {
+        bank.allow_overdrafts().await;
+        story(bank).await;
+    });
+}
+
+#[test]
+fn a_reader_that_slowly_falls_many_tails_behind_has_no_shard_walked() {
+    tell_of_a_short_tail(&[], async |bank| {
+        let (_, mut stream) = bank.live_stream().await;
+        take_reading_costs();
+        let mut changes = lag_behind_payments(bank, &mut stream, 200).await;
+        changes.extend(bank.drain(&mut stream).await);
+        bank.check_payments(&changes, 400);
+        assert!(bank.backlog_keys() > 0);
+        assert_eq!(take_reading_costs().1, 0);
+
+        bank.sim.sleep(30 * SECOND).await;
+        assert_eq!(bank.backlog_keys(), 0);
+    });
+}
+
+#[test]
+fn a_late_reader_has_each_shard_walked_once_though_the_tails_move_on() {
+    tell_of_a_short_tail(&[], async |bank| {
+        let start = bank.now().await;
+        bank.pay_both(40).await;
+        take_reading_costs();
+        let mut stream = bank.stream_after(start);
+        let mut changes = lag_behind_payments(bank, &mut stream, 200).await;
+        changes.extend(bank.drain(&mut stream).await);
+        bank.check_payments(&changes, 440);
+        assert_eq!(
+            take_reading_costs().1,
+            2,
+            "one for each shard that has changed"
+        );
+    });
+}
+
+#[test]
+fn a_reader_that_is_behind_the_tail_needs_one_walk_after_a_failover() {
+    tell_of_a_short_tail(&[], async |bank| {
+        let (_, mut stream) = bank.live_stream().await;
+        let mut changes = lag_behind_payments(bank, &mut stream, 60).await;
+        take_reading_costs();
+        let old = bank.kill_leader(Alice).await;
+        changes.extend(lag_behind_payments(bank, &mut stream, 140).await);
+        changes.extend(bank.drain(&mut stream).await);
+        bank.check_payments(&changes, 400);
+        assert_eq!(
+            take_reading_costs().1,
+            1,
+            "after the death of {}",
+            old.name()
+        );
+    });
+}
+
+/// A second reader starts at each commit in turn, and so within the blocks that the first has had stored.
+#[test]
+fn what_a_tail_has_overflowed_is_read_from_any_commit_and_across_a_spill() {
+    let mut settings = Settings::default();
+    (settings.shard.max_tail_bytes, settings.shard.spill_bytes) = (6000, 700);
+    tell_with(settings, &["read-a-block-from-its-start"], async |bank| {
+        bank.allow_overdrafts().await;
+        let (_, mut stream) = bank.live_stream().await;
+        take_reading_costs();
+        for round in 0..60 {
+            bank.pay_both(2).await;
+            if round == 10 {
+                let spill = "INSERT INTO accounts SELECT 1000 + n, 0 FROM generate_series(1, 30) n";
+                bank.teller().await.run(spill).await.unwrap();
+            }
+            bank.sim.sleep(250 * MILLISECOND).await;
+        }
+        let changes = bank.drain(&mut stream).await;
+        assert_eq!(changes.len(), 3 * 120 + 30);
+        for commit in changes[30..150].iter().step_by(24).map(|it| it.commit) {
+            let later = Vec::from_iter(changes.iter().filter(|it| it.commit > commit).cloned());
+            assert_eq!(bank.drain(&mut bank.stream_after(commit)).await, later);
+        }
+        assert_eq!(take_reading_costs().1, 0);
     });
 }
 

@@ -13,6 +13,7 @@ use super::backlog::Backlog;
 use super::page::{Filled, PageBuilder};
 use crate::Shards;
 use crate::leader::Leader;
+use crate::machine::Replicated;
 use crate::machine::tail::{Chunk, Spilled, Tail};
 use crate::replica::Replica;
 use crate::resolved::walk::{self, Scope};
@@ -21,7 +22,7 @@ use crate::resolved::walk::{self, Scope};
 const WAIT: Duration = Duration::from_secs(1);
 
 /// Where the next changes are.
-enum Source {
+pub(super) enum Source {
     Tail(Filled),
     /// The rest of one table's rows, of a commit that spilled.
     Spill(Timestamp, KeySpan),
@@ -73,6 +74,7 @@ impl Replica {
         // A reader must learn that time has passed, even while nothing commits.
         node.bulletin.want(self.state.borrow().resolved);
 
+        let from = request.from.clone();
         let source = (self.readers.progressed).wait_for(|| self.source(leader, &request));
         let (changes, next) = match node.host.timeout(WAIT, source).await {
             Err(_) => (Vec::new(), request.from),
@@ -80,6 +82,7 @@ impl Replica {
             Ok(Source::Spill(at, span)) => self.read_spill(leader, at, span, &request).await?,
             Ok(Source::Backlog(backlog)) => self.read_backlog(&backlog, request).await,
         };
+        self.expect_reader(&from, &next);
         Ok(Ok(ChangePage {
             changes: changes.into(),
             next,
@@ -97,8 +100,7 @@ impl Replica {
             return self.backlog(leader, from, start).map(Source::Backlog);
         }
         let state = self.state.borrow();
-        let tail = state.tail.as_ref().expect("it has been started");
-        (from.commit <= state.resolved).then(|| read_tail(tail, state.resolved, request))
+        (from.commit <= state.resolved).then(|| read_tail(&state, request))
     }
 
     /// Starts a tail unless there is one, and returns its start.
@@ -116,7 +118,7 @@ impl Replica {
         tail.start()
     }
 
-    async fn read_spill(
+    pub(super) async fn read_spill(
         &self,
         leader: &Leader,
         commit: Timestamp,
@@ -159,7 +161,9 @@ impl Replica {
     }
 }
 
-fn read_tail(tail: &Tail, resolved: Timestamp, request: &ReadChanges) -> Source {
+/// The request's cursor must lie in the tail, and not beyond what is resolved.
+pub(super) fn read_tail(state: &Replicated, request: &ReadChanges) -> Source {
+    let tail = state.tail.as_ref().expect("it has been started");
     let (from, mut page, mut has_passed_any) = (&request.from, PageBuilder::new(request), false);
     for chunk in tail.chunks_from(from) {
         match chunk {
@@ -183,7 +187,7 @@ fn read_tail(tail: &Tail, resolved: Timestamp, request: &ReadChanges) -> Source 
             }
         }
     }
-    Source::Tail(page.end_at(Cursor::after(resolved)))
+    Source::Tail(page.end_at(Cursor::after(state.resolved)))
 }
 
 fn unread_span(spill: &Spilled, from: &Cursor) -> Option<KeySpan> {

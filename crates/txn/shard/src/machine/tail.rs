@@ -72,6 +72,18 @@ impl Tail {
         self.start
     }
 
+    /// What its start would be if it had half the room, as far as it is sealed.
+    pub fn middle(&self) -> Timestamp {
+        let (mut middle, mut bytes) = (self.start, self.sealed_bytes + self.unsealed.size_bytes());
+        for chunk in &self.sealed {
+            if bytes <= self.max_bytes / 2 {
+                break;
+            }
+            (middle, bytes) = (chunk.last_commit(), bytes - chunk.size_bytes());
+        }
+        middle
+    }
+
     /// The sealed chunks, from the first that `cursor` may not have passed.
     pub fn chunks_from(&self, cursor: &Cursor) -> impl Iterator<Item = &Chunk> + use<'_> {
         let first = (self.sealed).partition_point(|it| it.last_commit() < cursor.commit);

@@ -65,7 +65,7 @@ impl Replica {
         }
     }
 
-    async fn resolve(&self, leader: &Rc<Leader>, now: Timestamp) -> Option<()> {
+    async fn resolve(self: &Rc<Self>, leader: &Rc<Leader>, now: Timestamp) -> Option<()> {
         // No decision tells of what an earlier format committed, so a copy that lacks it must show.
         if self.state.borrow().resolved == Timestamp::ZERO {
             self.node
@@ -100,6 +100,7 @@ impl Replica {
         leader.log(&Command::Resolve(now)).await.ok()?;
         leader.release_carried_rows(now);
         self.readers.wake();
+        self.save_tail_overflow(leader);
         Some(())
     }
 

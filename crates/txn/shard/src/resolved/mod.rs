@@ -18,6 +18,7 @@ mod export;
 mod extents;
 mod outcomes;
 mod publish;
+mod read_ahead;
 mod request;
 mod rollback;
 mod set_aside;

@@ -11,10 +11,14 @@ use protocol::changes::ChangeRef;
 use serde::{Deserialize, Serialize};
 use storage::{DiskError, Space, View, Visitor};
 
+use super::read_ahead::ReadAhead;
 use crate::Settings;
 use crate::mvcc::spills::Spills;
-use crate::mvcc::versions::{self, Version, Versions};
+use crate::mvcc::versions::{self, Version};
 use crate::replica::Replica;
+
+/// A stretch of history has this part of the rows that a page may examine.
+const STRETCHES_TO_A_PAGE: usize = 64;
 
 /// Where a walk goes on.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -146,6 +150,10 @@ impl Walk {
     pub fn page(&self, from: &Cursor) -> Result<Page, DiskError> {
         let (mut page, mut examined, mut outcome) = (Page::default(), 0, Ok(()));
         let mut passed_bytes = 0;
+        // A recovery's walk finds few versions, and one that has its keys looks at scattered rows.
+        let may_scan = self.scope.through.is_some() && self.scope.keys.is_none();
+        let max_versions = may_scan.then(|| self.max_rows.div_ceil(STRETCHES_TO_A_PAGE));
+        let mut history = ReadAhead::new(&*self.store, self.group, max_versions);
         let mut visit = |key: &[u8], stored: &[u8]| {
             examined += 1;
             if examined > self.max_rows || passed_bytes >= versions::MAX_PASSED_BYTES {
@@ -153,7 +161,7 @@ impl Walk {
                 page.next = Some(Cursor { key, passed });
             } else if Key::slot_in(key).is_some_and(|slot| self.scope.slots.contains(slot)) {
                 let passed = from.passed.filter(|_| key == from.key);
-                outcome = self.add_row(key, stored, passed, &mut page);
+                outcome = self.add_row((key, stored), passed, &mut history, &mut page);
             }
             passed_bytes += key.len() + stored.len();
             match page.next.is_some() || outcome.is_err() {
@@ -184,13 +192,12 @@ impl Walk {
     /// Follows one row's versions back. Their stamps need not be in order, since a spill's is its start.
     fn add_row(
         &self,
-        key: &[u8],
-        latest: &[u8],
+        (key, latest): (&[u8], &[u8]),
         mut passed: Option<Timestamp>,
+        history: &mut ReadAhead<'_>,
         page: &mut Page,
     ) -> Result<(), DiskError> {
-        let (store, group) = (&*self.store, self.group);
-        let replaced_at = |stamp| Versions { store, group }.replaced_at(key, stamp);
+        let mut replaced_at = |stamp| history.replaced_at(key, stamp);
         let mut next = match passed {
             Some(stamp) => replaced_at(stamp)?,
             None if self.is_kept(versions::split(latest)?.0) => None,

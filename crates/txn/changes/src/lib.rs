@@ -15,6 +15,7 @@
 mod holds;
 mod lag;
 mod stream;
+mod window;
 
 pub use holds::{Holds, MAX_HOLDS, Vacancy};
 pub use lag::{BACKUP_PREFIX, Lags, note_backup};

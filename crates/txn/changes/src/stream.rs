@@ -1,6 +1,6 @@
 //! Merges the shards' changes into one order.
 //!
-//! A *lane* reads one range of slots, a page ahead, from whichever shard holds it. When that splits, so
+//! A *lane* reads one range of slots, a [window](crate::window) ahead, from whichever shard holds it. When that splits, so
 //! does the lane. The *frontier* is the least of the lanes' cursors, and all before it can be given.
 
 use std::cmp::Reverse;
@@ -9,15 +9,14 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::sync::Arc;
 
 use base::{Generation, Key, LocalFuture, Slot, SlotRange, TableId, Timestamp};
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use protocol::changes::{ChangePage, ChangeRef, Cursor, Discarded, ReadChanges};
 use protocol::{Refusal, Router, ToShard};
 
-/// One page of each lane takes about this much in all, and a lane has at most two.
-const ALL_PAGES_BYTES: usize = 8 << 20;
-const MIN_PAGE_BYTES: usize = 8 << 10;
+use crate::window::Window;
+
 /// A batch ends once it takes this much. Its reader can then give way to others.
 const BATCH_BYTES: usize = 256 << 10;
 
@@ -79,12 +78,17 @@ pub struct Stream {
     /// That of all that the lanes have read.
     generation: Option<Generation>,
     lanes: Vec<Lane>,
+    window: Window,
     calls: FuturesUnordered<LocalFuture<'static, (usize, Answer)>>,
 }
 
 struct Lane {
     slots: SlotRange,
-    changes: VecDeque<Change>,
+    /// Its first change, if a merge has decoded that and left it.
+    head: Option<Change>,
+    /// The rest, as they came. None is empty, and each has been checked.
+    pages: VecDeque<Bytes>,
+    /// What is left of those.
     bytes: usize,
     next: Cursor,
     is_asking: bool,
@@ -101,7 +105,8 @@ impl Lane {
     fn new(slots: SlotRange, next: Cursor) -> Self {
         Self {
             slots,
-            changes: VecDeque::new(),
+            head: None,
+            pages: VecDeque::new(),
             bytes: 0,
             next,
             is_asking: false,
@@ -109,8 +114,24 @@ impl Lane {
     }
 
     fn pop_before(&mut self, frontier: &Cursor) -> Option<Change> {
-        let is_due = |it: &mut Change| frontier.has_passed(it.commit, it.key.as_bytes());
-        self.changes.pop_front_if(is_due)
+        if self.head.is_some() {
+            return (self.head).take_if(|it| frontier.has_passed(it.commit, it.key.as_bytes()));
+        }
+        let page = self.pages.front_mut()?;
+        let mut rest = &page[..];
+        let next = ChangeRef::take(&mut rest).expect("the page has been checked");
+        frontier.has_passed(next.commit, next.key).then_some(())?;
+        let change = Change {
+            commit: next.commit,
+            key: Key::from_bytes(next.key).expect("the page has been checked"),
+            before: next.before.map(|it| page.slice_ref(it)),
+            after: next.after.map(|it| page.slice_ref(it)),
+        };
+        let length = page.len() - rest.len();
+        page.advance(length);
+        self.bytes -= length;
+        self.pages.pop_front_if(|it| it.is_empty());
+        Some(change)
     }
 }
 
@@ -126,6 +147,7 @@ impl Stream {
             passed: moment,
             generation: None,
             lanes: vec![Lane::new(SlotRange::ALL, Cursor::after(moment))],
+            window: Window::default(),
             calls: FuturesUnordered::new(),
         }
     }
@@ -149,17 +171,17 @@ impl Stream {
     /// Has each lane that is running low ask for a page.
     fn ask(&mut self) {
         let mut number = 0;
-        while let Some(lane) = self.lanes.get(number) {
-            if !lane.is_asking {
+        while number < self.lanes.len() {
+            if self.page_bytes(number).is_some() {
                 self.divide(number);
             }
             number += 1;
         }
-        let page_bytes = (ALL_PAGES_BYTES / self.lanes.len()).max(MIN_PAGE_BYTES);
-        for (number, lane) in self.lanes.iter_mut().enumerate() {
-            if lane.is_asking || lane.bytes >= page_bytes {
+        for number in 0..self.lanes.len() {
+            let Some(page_bytes) = self.page_bytes(number) else {
                 continue;
-            }
+            };
+            let lane = &mut self.lanes[number];
             lane.is_asking = true;
             let (router, route) = (self.router.clone(), self.router.route(lane.slots.first));
             let verb = ReadChanges {
@@ -172,6 +194,12 @@ impl Stream {
             let call = async move { (number, router.call(&ToShard { route, verb }).await) };
             self.calls.push(Box::pin(call));
         }
+    }
+
+    /// How much a lane should now ask for, if anything.
+    fn page_bytes(&self, number: usize) -> Option<usize> {
+        let lane = Some(&self.lanes[number]).filter(|it| !it.is_asking)?;
+        self.window.page_bytes(number, self.lanes.len(), lane.bytes)
     }
 
     /// Gives a new lane whatever of this one's slots its first shard does not hold.
@@ -210,10 +238,12 @@ impl Stream {
             self.start_again();
             return Ok(());
         }
-        let changes = decode(&page.changes).ok_or(StreamError::Unavailable)?;
+        check(&page.changes).ok_or(StreamError::Unavailable)?;
+        self.window.note_page(number, page.changes.len());
         let lane = &mut self.lanes[number];
-        lane.bytes += changes.iter().map(Change::size_bytes).sum::<usize>();
-        lane.changes.extend(changes);
+        lane.bytes += page.changes.len();
+        lane.pages
+            .extend(Some(page.changes).filter(|it| !it.is_empty()));
         lane.next = page.next;
         Ok(())
     }
@@ -223,6 +253,7 @@ impl Stream {
         base::rare!("changes: a stream meets a recovery");
         self.generation = None;
         self.lanes = vec![Lane::new(SlotRange::ALL, self.given.clone())];
+        self.window = Window::default();
         self.calls.clear();
     }
 
@@ -249,7 +280,6 @@ impl Stream {
                 Some(next) => std::mem::replace(&mut head.0.0, next),
                 None => PeekMut::pop(head).0.0,
             };
-            lane.bytes -= change.size_bytes();
             bytes += change.size_bytes();
             changes.push(change);
         }
@@ -258,7 +288,7 @@ impl Stream {
             key: next.key.as_bytes().to_vec(),
         }));
         for Reverse((change, number)) in heads {
-            self.lanes[number].changes.push_front(change);
+            self.lanes[number].head = Some(change);
         }
         let resolved = self.given.resolved();
         let generation = self.generation.unwrap_or_default();
@@ -282,16 +312,10 @@ impl Stream {
     }
 }
 
-fn decode(page: &Bytes) -> Option<Vec<Change>> {
-    let (mut changes, mut rest) = (Vec::new(), &page[..]);
-    while !rest.is_empty() {
-        let change = ChangeRef::take(&mut rest).ok()?;
-        changes.push(Change {
-            commit: change.commit,
-            key: Key::from_bytes(change.key)?,
-            before: change.before.map(|it| page.slice_ref(it)),
-            after: change.after.map(|it| page.slice_ref(it)),
-        });
+/// `None` unless the page is all changes.
+fn check(mut page: &[u8]) -> Option<()> {
+    while !page.is_empty() {
+        Key::from_bytes(ChangeRef::take(&mut page).ok()?.key)?;
     }
-    Some(changes)
+    Some(())
 }

@@ -33,13 +33,10 @@ pub struct Decoder<'a> {
     unserved: HashMap<TableId, Oid>,
     source: Source<'a>,
     output: Output,
-    kept_bytes: usize,
-}
-
-/// What is known of a transaction before any of it is given.
-struct Survey {
+    /// These are what the survey has found of the commit that is being decoded.
     log: Log,
     net: NetChanges,
+    kept_bytes: usize,
 }
 
 impl<'a> Decoder<'a> {
@@ -51,6 +48,7 @@ impl<'a> Decoder<'a> {
         (subscription.lease.sightings())
             .ask_for(subscription.publications.as_deref().unwrap_or_default());
         let (lease, mut published) = (subscription.lease, subscription.published_at(start).await?);
+        let kept_bytes = lease.slots().host.limits().frame_bytes / KEPT_SHARE_OF_A_FRAME;
         let mut decoder = Self {
             subscription,
             relations: published.all_relations()?,
@@ -58,7 +56,9 @@ impl<'a> Decoder<'a> {
             published,
             source: Source::after(lease, start, &[]),
             output,
-            kept_bytes: lease.slots().host.limits().frame_bytes / KEPT_SHARE_OF_A_FRAME,
+            log: Log::keeping(kept_bytes),
+            net: NetChanges::keeping(kept_bytes),
+            kept_bytes,
         };
         decoder.read_after(start);
         Ok(decoder)
@@ -79,43 +79,42 @@ impl<'a> Decoder<'a> {
     /// If a table's changes cannot be sent, all earlier commits are, so that the consumer can pass over this one.
     async fn decode(&mut self, commit: Timestamp) -> Result<(), TxnError> {
         let outcome = match self.survey(commit).await {
-            Ok(survey) => self.give(commit, survey).await,
+            Ok(()) => self.give(commit).await,
             Err(error) => Err(error),
         };
         if matches!(&outcome, Err(TxnError::Sql(it)) if it.table.is_some()) {
             let failed = self.output.transaction();
-            self.output.end_at(Timestamp(failed.0 - 1)).await;
+            Box::pin(self.output.end_at(Timestamp(failed.0 - 1))).await;
         }
         outcome
     }
 
-    async fn survey(&mut self, commit: Timestamp) -> Result<Survey, TxnError> {
-        let (mut log, mut net) = (
-            Log::keeping(self.kept_bytes),
-            NetChanges::keeping(self.kept_bytes),
-        );
+    async fn survey(&mut self, commit: Timestamp) -> Result<(), TxnError> {
+        self.log.clear();
+        if self.net.edits > 0 || !self.net.moved_from.is_empty() {
+            self.net = NetChanges::keeping(self.kept_bytes);
+        }
         while let Some(change) = self.source.next_internal_of(commit).await? {
             match change.key.table() {
-                TableId::DEFINITIONS => log.has_definitions = true,
-                TableId::MOVE_MARKERS => net
-                    .moved_from
+                TableId::DEFINITIONS => self.log.has_definitions = true,
+                TableId::MOVE_MARKERS => (self.net.moved_from)
                     .extend(Key::from_bytes(change.key.primary_key()).map(|it| it.table())),
-                TableId::CHANGE_LOG => log.add_piece(&change)?,
+                TableId::CHANGE_LOG => self.log.add_piece(&change)?,
                 _ => {}
             }
         }
-        log.check_whole()?;
+        self.log.check_whole()?;
         // Row versions do not say which transaction of a batch wrote them, so the next is blamed for them.
-        let mut members = log.members(commit, 0).into_iter();
+        let mut members = (0..).map_while(|place| self.log.member(commit, 0, place));
         let next = members.find(|it| self.output.is_news(it.commit));
         let next = next.expect("the commit follows the start");
         self.output.begin(next);
-        let has_definitions = log.has_definitions;
+        let has_definitions = self.log.has_definitions;
         if has_definitions && !self.unserved.is_empty() {
             Box::pin(self.check_none_emptied(commit)).await?;
         }
         let (mut unserved, mut retired) = (None, Relations::default());
-        if has_definitions && !log.is_complete {
+        if has_definitions && !self.log.is_complete {
             let (before, mut all) = (self.published.catalog.clone(), self.unserved.clone());
             retired = Box::pin(self.adopt_unlogged_definitions(commit)).await?;
             // The rows that a rewrite has copied are no changes.
@@ -123,45 +122,44 @@ impl<'a> Decoder<'a> {
             unserved = Some(all);
         }
         while let Some(change) = self.source.next_of(commit).await? {
-            log.add_versions(&change);
-            if let Some(&table) = unserved
-                .as_ref()
-                .unwrap_or(&self.unserved)
-                .get(&change.key.table())
-                && !log.covers(table)
+            let storage = change.key.table();
+            if let Some(&table) = unserved.as_ref().unwrap_or(&self.unserved).get(&storage)
+                && !self.log.covers(table)
             {
-                self.subscription
-                    .check_served(&self.published, table, next.commit, has_definitions)
+                let (subscription, published) = (&self.subscription, &self.published);
+                Box::pin(subscription.check_served(published, table, next.commit, has_definitions))
                     .await?;
             }
-            if let Some(relation) = retired.get(&change.key.table()) {
+            if let Some(relation) = retired.get(&storage) {
                 return Err(relation.unsendable(commit, UNLOGGED_DEFINITIONS).into());
             }
-            if let Some(relation) = self.relations.get(&change.key.table())
-                && !log.covers(relation.stored.oid)
+            if let Some(relation) = self.relations.get(&storage)
+                && !self.log.covers(relation.stored.oid)
             {
-                net.survey(relation, &change)?;
+                self.net.survey(relation, &change)?;
             }
+            self.log.add_versions(change);
         }
-        Ok(Survey { log, net })
+        Ok(())
     }
 
-    async fn give(&mut self, commit: Timestamp, survey: Survey) -> Result<(), TxnError> {
-        let Survey { log, net } = survey;
-        let (output, is_complete) = (&mut self.output, log.is_complete);
-        let mut members = log.members(commit, net.edits);
-        output.begin(members.pop_front().expect("a commit has a transaction"));
-        net.give(commit, &self.source, output).await?;
-        let replay = Replay::new(
-            (commit, log),
-            members,
+    async fn give(&mut self, commit: Timestamp) -> Result<(), TxnError> {
+        let (output, net_edits) = (&mut self.output, self.net.edits);
+        let first = self.log.member(commit, net_edits, 0);
+        output.begin(first.expect("a commit has a transaction"));
+        if net_edits > 0 {
+            Box::pin(self.net.give(commit, &self.source, output)).await?;
+        }
+        let mut replay = Replay::new(
+            (commit, &mut self.log),
+            net_edits,
             &self.subscription,
             &mut self.published,
             output,
         );
         replay.give(&self.source).await?;
         output.commit();
-        if is_complete {
+        if self.log.is_complete {
             Box::pin(self.adopt_catalog(commit, commit)).await?;
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! One commit's change log, as it is known once it has been read through.
 
 use std::borrow::Cow;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use base::{HashMap, Key, Timestamp};
 use bytes::Bytes;
@@ -11,6 +11,13 @@ use types::SqlError;
 
 use crate::format::{Overwritten, Record, RecordReader, damaged};
 use crate::lsn;
+
+/// A log that names more rows than this copies their versions, or each would keep a whole page of the stream.
+const MAX_UNCOPIED_ROWS: usize = 16;
+/// A log's collections are used again for the next commit, unless it had more records than this.
+const MAX_REUSED_RECORDS: u64 = 64;
+/// Or unless it took more than this.
+const MAX_REUSED_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub struct Log {
@@ -22,13 +29,18 @@ pub struct Log {
     pub is_complete: bool,
     /// Whether its commit changes the catalog of any database.
     pub has_definitions: bool,
-    /// All of its records, unless they take too much.
-    pub kept: Option<Vec<Record>>,
+    /// Those of its records that have yet to be given. It is empty if they take too much.
+    pub kept: VecDeque<Record>,
+    /// Whether they do.
+    pub is_too_large: bool,
     /// The rows that it names only by their keys.
     pub named: HashMap<Key, NamedRow>,
-    tables: BTreeSet<Oid>,
+    /// In order.
+    tables: Vec<Oid>,
     reader: RecordReader,
-    room_bytes: usize,
+    /// How much of its records and rows it keeps, and may keep.
+    kept_bytes: usize,
+    max_bytes: usize,
 }
 
 #[derive(Default)]
@@ -53,24 +65,59 @@ pub struct Member {
 }
 
 impl Log {
-    pub fn keeping(room_bytes: usize) -> Self {
+    pub fn keeping(max_bytes: usize) -> Self {
         Self {
-            kept: Some(Vec::new()),
-            room_bytes,
+            max_bytes,
             ..Self::default()
         }
+    }
+
+    /// Empties it for the next commit.
+    pub fn clear(&mut self) {
+        if self.records > MAX_REUSED_RECORDS
+            || self.kept_bytes > MAX_REUSED_BYTES
+            || self.is_too_large
+        {
+            *self = Self::keeping(self.max_bytes);
+        }
+        let Self {
+            number,
+            records,
+            boundaries,
+            is_complete,
+            has_definitions,
+            kept,
+            is_too_large: _,
+            named,
+            tables,
+            reader,
+            kept_bytes,
+            max_bytes: _,
+        } = self;
+        assert!(reader.is_empty(), "the last log was whole");
+        (*number, *records, *kept_bytes) = (None, 0, 0);
+        (*is_complete, *has_definitions) = (false, false);
+        boundaries.clear();
+        kept.clear();
+        named.clear();
+        tables.clear();
     }
 
     pub fn add_piece(&mut self, change: &Change) -> Result<(), SqlError> {
         let piece = piece_in(change)?;
         self.number = coordinator::change_log_number(&change.key);
-        if !self.make_room(piece.len()) {
-            self.kept = None;
+        match self.kept_bytes + piece.len() <= self.max_bytes {
+            true => self.kept_bytes += piece.len(),
+            false => (self.kept, self.is_too_large) = (VecDeque::new(), true),
         }
         self.reader.push(&piece);
         while let Some(record) = self.reader.pop()? {
             self.records += 1;
-            self.tables.extend(record.written_table());
+            if let Some(table) = record.written_table()
+                && let Err(place) = self.tables.binary_search(&table)
+            {
+                self.tables.insert(place, table);
+            }
             match &record {
                 Record::Complete => self.is_complete = true,
                 Record::Stored { key, .. } | Record::Addition { key, .. } => {
@@ -87,34 +134,36 @@ impl Log {
                 }
                 _ => {}
             }
-            if let Some(kept) = &mut self.kept {
-                kept.push(record);
+            if !self.is_too_large {
+                self.kept.push_back(record);
             }
         }
         Ok(())
     }
 
-    /// The transactions of `commit`, in order. Each record has a timestamp of the commit's gap, and a
+    /// The transaction at a `place` among those of `commit`. Each record has a timestamp of the commit's gap, and a
     /// boundary's stands for the commit of the transaction that it ends.
     ///
     /// `net_edits` are changes that only the commit's versions show. Those cannot be told by transaction, so
     /// with any of them a batch is given as one.
-    pub fn members(&self, commit: Timestamp, net_edits: u64) -> VecDeque<Member> {
+    pub fn member(&self, commit: Timestamp, net_edits: u64, place: usize) -> Option<Member> {
         if self.boundaries.is_empty() || net_edits > 0 {
-            return VecDeque::from([Member {
+            return (place == 0).then(|| Member {
                 commit,
                 xid: lsn::xid(commit, self.number),
                 max_changes: self.records + 2 * net_edits + 1,
-            }]);
+            });
         }
-        let (last, mut begin) = (self.records + 1, 0);
-        let member = |(end, place): (u64, u64)| Member {
+        let last = self.records + 1;
+        let begin = place
+            .checked_sub(1)
+            .map_or(Some(&0), |it| self.boundaries.get(it))?;
+        let end = self.boundaries.get(place).copied().unwrap_or(last);
+        Some(Member {
             commit: Timestamp(commit.0 - (last - end)),
-            xid: lsn::xid(commit, self.number.map(|it| it.wrapping_add(place))),
-            max_changes: end - 1 - std::mem::replace(&mut begin, end),
-        };
-        let ends = self.boundaries.iter().copied().chain([last]);
-        ends.zip(0..).map(member).collect()
+            xid: lsn::xid(commit, self.number.map(|it| it.wrapping_add(place as u64))),
+            max_changes: end - 1 - begin,
+        })
     }
 
     pub fn check_whole(&self) -> Result<(), SqlError> {
@@ -125,23 +174,23 @@ impl Log {
     }
 
     /// Keeps the versions of a row that it names, if there is room.
-    pub fn add_versions(&mut self, change: &Change) {
-        if self.named.contains_key(&change.key) && self.make_room(change.size_bytes()) {
-            let row = self.named.get_mut(&change.key).expect("it is named");
-            // Or each would keep a whole page of the stream.
-            let copy = |it: &Option<Bytes>| Some(it.as_deref().map(Bytes::copy_from_slice));
-            (row.old, row.last) = (copy(&change.before), copy(&change.after));
+    pub fn add_versions(&mut self, change: Change) {
+        let (bytes, must_copy) = (change.size_bytes(), self.named.len() > MAX_UNCOPIED_ROWS);
+        if self.kept_bytes + bytes <= self.max_bytes
+            && let Some(row) = self.named.get_mut(&change.key)
+        {
+            self.kept_bytes += bytes;
+            let keep = |row: Option<Bytes>| match must_copy {
+                true => row.as_deref().map(Bytes::copy_from_slice),
+                false => row,
+            };
+            (row.old, row.last) = (Some(keep(change.before)), Some(keep(change.after)));
         }
     }
 
     /// Whether it has all that is to be given of this table.
     pub fn covers(&self, table: Oid) -> bool {
-        self.is_complete || self.tables.contains(&table)
-    }
-
-    fn make_room(&mut self, bytes: usize) -> bool {
-        let left = self.room_bytes.checked_sub(bytes);
-        left.inspect(|it| self.room_bytes = *it).is_some()
+        self.is_complete || self.tables.binary_search(&table).is_ok()
     }
 }
 

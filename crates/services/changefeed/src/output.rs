@@ -124,7 +124,7 @@ impl Output {
 
     pub async fn flush_if_full(&mut self) {
         if self.chunk.bytes.len() >= FULL_CHUNK_BYTES {
-            self.flush().await;
+            Box::pin(self.flush()).await;
         }
     }
 
@@ -146,9 +146,12 @@ impl Output {
     }
 
     async fn flush(&mut self) {
+        // The next is likely to be as large, and is then not copied as it grows.
+        let bytes = Vec::with_capacity(self.chunk.bytes.len().min(FULL_CHUNK_BYTES));
+        let messages = Vec::with_capacity(self.chunk.messages.len());
         let chunk = Chunk {
-            bytes: mem::take(&mut self.chunk.bytes),
-            messages: mem::take(&mut self.chunk.messages),
+            bytes: mem::replace(&mut self.chunk.bytes, bytes),
+            messages: mem::replace(&mut self.chunk.messages, messages),
             ..self.chunk
         };
         let _both_end_together = self.sender.send(chunk).await;

@@ -37,6 +37,11 @@ struct Absent {
 }
 
 impl Published {
+    /// Whether any publication that the consumer has asked for is absent.
+    pub fn lacks_any(&self) -> bool {
+        !self.absent.is_empty()
+    }
+
     /// `None` for a table that is not published, or is another database's.
     pub fn relation(&mut self, table: Oid) -> Result<Option<Rc<Relation>>, SqlError> {
         if let Some(known) = self.relations.get(&table) {
@@ -117,7 +122,7 @@ impl Subscription<'_> {
         commit: Timestamp,
         has_definitions: bool,
     ) -> Result<(), TxnError> {
-        if published.absent.is_empty() {
+        if !published.lacks_any() {
             return Ok(());
         }
         // The commit may have dropped it or made it. Otherwise it is another database's.

@@ -162,16 +162,23 @@ impl Relation {
         !self.is_announced.replace(true)
     }
 
-    pub fn decode(&self, change: &Change) -> Result<Option<Edit>, SqlError> {
-        let decode = |row: Option<&[u8]>| row.map(|it| self.stored.decode(it)).transpose();
-        let needs_old = self.identity != ReplicaIdentity::Default
+    /// Whether an update that leaves the primary key alone is published with its old row, or filtered by that.
+    pub fn needs_old_rows(&self) -> bool {
+        self.identity != ReplicaIdentity::Default
             || self.gives_whole_old_rows()
             || !self.filters.is_empty()
-            || !self.unique_positions.is_empty();
+    }
+
+    /// An update whose old row is not [needed](Self::needs_old_rows).
+    pub fn update_to(&self, new: Vec<Value>) -> Option<Edit> {
+        self.publishes.updates.then_some(Edit::Update(None, new))
+    }
+
+    pub fn decode(&self, change: &Change) -> Result<Option<Edit>, SqlError> {
+        let decode = |row: Option<&[u8]>| row.map(|it| self.stored.decode(it)).transpose();
+        let needs_old = self.needs_old_rows() || !self.unique_positions.is_empty();
         match (change.before.as_deref(), decode(change.after.as_deref())?) {
-            (Some(_), Some(new)) if !needs_old => {
-                Ok(self.publishes.updates.then_some(Edit::Update(None, new)))
-            }
+            (Some(_), Some(new)) if !needs_old => Ok(self.update_to(new)),
             (old, new) => self.edit(decode(old)?, new),
         }
     }
@@ -190,12 +197,14 @@ impl Relation {
         if !gives(self.publishes) {
             return Ok(None);
         }
-        Ok(
-            match (self.filtered(gives, old)?, self.filtered(gives, new)?) {
-                (old @ Some(_), Some(new)) => Some(Edit::Update(old, new)),
-                (old, new) => old.map(Edit::Delete).or(new.map(Edit::Insert)),
-            },
-        )
+        let rows = match self.filters.is_empty() {
+            true => (old, new),
+            false => (self.filtered(gives, old)?, self.filtered(gives, new)?),
+        };
+        Ok(match rows {
+            (old @ Some(_), Some(new)) => Some(Edit::Update(old, new)),
+            (old, new) => old.map(Edit::Delete).or(new.map(Edit::Insert)),
+        })
     }
 
     fn filtered(

@@ -1,6 +1,5 @@
 //! Gives what is published of one commit's change log, a record at a time.
 
-use std::collections::VecDeque;
 use std::rc::Rc;
 
 use base::{Key, TableId, Timestamp};
@@ -10,20 +9,22 @@ use coordinator::TxnError;
 use types::{SqlError, Value};
 
 use crate::format::{RecordReader, damaged, object_in};
-use crate::log::{Log, Member, piece_in};
+use crate::log::{Log, piece_in};
 use crate::output::Output;
 use crate::published::{Published, Subscription};
 use crate::relation::{Edit, Relation};
 use crate::source::Source;
-use crate::{Part, Record, TruncateOptions};
+use crate::{Overwritten, Part, Record, TruncateOptions};
 
 type Row = Vec<Value>;
 
 pub struct Replay<'r, 'a> {
     commit: Timestamp,
-    log: Log,
-    /// The transactions of a batch that have yet to begin.
-    members: VecDeque<Member>,
+    log: &'r mut Log,
+    /// See [`Log::member`].
+    net_edits: u64,
+    /// Among the transactions of a batch, that of the one which has last begun.
+    place: usize,
     subscription: &'r Subscription<'a>,
     /// As of the last record that needed it.
     published: &'r mut Published,
@@ -33,10 +34,10 @@ pub struct Replay<'r, 'a> {
 }
 
 impl<'r, 'a> Replay<'r, 'a> {
-    /// `published` is as of just before the commit. `members` follow the transaction that `output` has begun.
+    /// `published` is as of just before the commit. `output` has begun its first transaction.
     pub fn new(
-        (commit, log): (Timestamp, Log),
-        members: VecDeque<Member>,
+        (commit, log): (Timestamp, &'r mut Log),
+        net_edits: u64,
         subscription: &'r Subscription<'a>,
         published: &'r mut Published,
         output: &'r mut Output,
@@ -44,7 +45,8 @@ impl<'r, 'a> Replay<'r, 'a> {
         Self {
             commit,
             log,
-            members,
+            net_edits,
+            place: 0,
             subscription,
             published,
             redefined: None,
@@ -53,13 +55,17 @@ impl<'r, 'a> Replay<'r, 'a> {
     }
 
     /// `source` is that from which the log was read.
-    pub async fn give(mut self, source: &Source<'_>) -> Result<(), TxnError> {
-        if let Some(records) = self.log.kept.take() {
-            for record in records {
-                self.give_record(record).await?;
-            }
-            return Ok(());
+    pub async fn give(&mut self, source: &Source<'_>) -> Result<(), TxnError> {
+        if self.log.is_too_large {
+            return Box::pin(self.read_again(source)).await;
         }
+        while let Some(record) = self.log.kept.pop_front() {
+            self.give_record(record).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_again(&mut self, source: &Source<'_>) -> Result<(), TxnError> {
         let (mut again, mut reader) = (source.again(self.commit), RecordReader::default());
         while let Some(change) = again.next_internal_of(self.commit).await? {
             if change.key.table() == TableId::CHANGE_LOG {
@@ -73,7 +79,9 @@ impl<'r, 'a> Replay<'r, 'a> {
     }
 
     async fn give_record(&mut self, record: Record) -> Result<(), TxnError> {
-        self.check_served(record.changed_tables()).await?;
+        if self.redefined.is_some() || self.published.lacks_any() {
+            Box::pin(self.check_served(record.changed_tables())).await?;
+        }
         match record {
             Record::Row {
                 table,
@@ -103,9 +111,12 @@ impl<'r, 'a> Replay<'r, 'a> {
                 oid,
                 text,
             } => self.define(database, oid, &text)?,
-            Record::Truncation { tables, options } => self.truncate(tables, options).await?,
+            Record::Truncation { tables, options } => {
+                Box::pin(self.truncate(tables, options)).await?
+            }
             Record::Boundary(_) => {
-                if let Some(next) = self.members.pop_front() {
+                self.place += 1;
+                if let Some(next) = self.log.member(self.commit, self.net_edits, self.place) {
                     self.output.commit();
                     self.output.begin(next);
                 }
@@ -125,7 +136,29 @@ impl<'r, 'a> Replay<'r, 'a> {
         let Some(relation) = self.relation(table).await? else {
             return Ok(());
         };
-        let overwritten = (self.log.named.get_mut(key)).and_then(|it| it.overwritten.pop_front());
+        let named = self.log.named.get_mut(key);
+        let named = named.expect("the log has been read through");
+        // Nearly every update is this: the row's last, of which the consumer gets only the new row.
+        if named.uses == 1
+            && named.overwritten.is_empty()
+            && !relation.needs_old_rows()
+            && let (Some(Some(_)), Some(Some(new))) = (&named.old, &named.last)
+        {
+            let edit = relation.update_to(relation.stored.decode(new)?);
+            edit.inspect(|it| self.output.edit(&relation, it));
+            return Ok(());
+        }
+        let overwritten = named.overwritten.pop_front();
+        Box::pin(self.give_both_rows(&relation, key, overwritten)).await
+    }
+
+    /// For a [`Record::Stored`], with what it did if the commit's version does not show that.
+    async fn give_both_rows(
+        &mut self,
+        relation: &Relation,
+        key: &Key,
+        overwritten: Option<Overwritten>,
+    ) -> Result<(), TxnError> {
         let (new, old) = match overwritten {
             Some(change) => {
                 let old = self.take_old_row(key).await?;
@@ -133,7 +166,7 @@ impl<'r, 'a> Replay<'r, 'a> {
             }
             None => (self.last_row(key).await?, self.take_old_row(key).await?),
         };
-        Ok(self.give_row(&relation, Some(old), new, Part::Whole)?)
+        Ok(self.give_row(relation, Some(old), new, Part::Whole)?)
     }
 
     async fn truncate(
@@ -230,7 +263,9 @@ impl<'r, 'a> Replay<'r, 'a> {
     }
 
     async fn relation(&mut self, table: Oid) -> Result<Option<Rc<Relation>>, TxnError> {
-        self.adopt_definitions().await?;
+        if self.redefined.is_some() {
+            Box::pin(self.adopt_definitions()).await?;
+        }
         Ok(self.published.relation(table)?)
     }
 

@@ -63,16 +63,19 @@ impl<'a> Source<'a> {
     }
 
     /// The next change, unless `commit` has no more.
-    pub async fn next_of(&mut self, commit: Timestamp) -> Result<Option<Change>, SqlError> {
-        self.next_up_to(commit, TableId(u64::MAX)).await
+    pub fn next_of(
+        &mut self,
+        commit: Timestamp,
+    ) -> impl Future<Output = Result<Option<Change>, SqlError>> {
+        self.next_up_to(commit, TableId(u64::MAX))
     }
 
     /// The same, as far as the end of its change log.
-    pub async fn next_internal_of(
+    pub fn next_internal_of(
         &mut self,
         commit: Timestamp,
-    ) -> Result<Option<Change>, SqlError> {
-        self.next_up_to(commit, TableId::CHANGE_LOG).await
+    ) -> impl Future<Output = Result<Option<Change>, SqlError>> {
+        self.next_up_to(commit, TableId::CHANGE_LOG)
     }
 
     async fn next_up_to(
@@ -83,7 +86,7 @@ impl<'a> Source<'a> {
         while self.peek().is_err_and(|resolved| resolved < commit)
             && !base::planted!("end-a-transaction-with-its-batch")
         {
-            self.fetch().await?;
+            Box::pin(self.fetch()).await?;
         }
         let is_of_it = self
             .peek()

@@ -56,7 +56,16 @@ pub fn encode(values: &[Value]) -> Bytes {
 }
 
 pub fn decode(row: &[u8]) -> Result<Vec<Value>, SqlError> {
-    fields(row).map(|field| field?.value()).collect()
+    let (mut values, mut rest) = (Vec::new(), row);
+    while !rest.is_empty() {
+        let field = Field::take(&mut rest).ok_or_else(malformed)?;
+        match field.tag {
+            // The commonest kind is made in its place, and not moved there through a `Result`.
+            0..=WIDEST_INTEGER => values.push(Value::Integer(integer(field.payload))),
+            _ => values.push(field.value()?),
+        }
+    }
+    Ok(values)
 }
 
 impl Columns for [u8] {

@@ -79,6 +79,9 @@ pub fn write(value: &Value, ty: Type, format: Format, style: &Style, out: &mut V
     {
         return append(out, text.as_bytes());
     }
+    if let (Value::Integer(integer), Format::Text) = (value, format) {
+        return append(out, itoa::Buffer::new().format(*integer).as_bytes());
+    }
     let start = out.len();
     let owned = || {
         let (value, style) = (value.clone(), style.clone());

@@ -60,6 +60,10 @@ pub enum Command {
         /// For how long
         #[arg(long, default_value_t = 60)]
         seconds: u64,
+        /// Write a line to standard error about twice a second: the Unix time, the transactions so far, the lag
+        /// of the latest in seconds, and how often it has connected again
+        #[arg(long)]
+        progress: bool,
         #[command(flatten)]
         output: Output,
         #[command(flatten)]
@@ -149,10 +153,14 @@ impl Command {
             }
             Self::Follow {
                 seconds,
+                progress,
                 output,
                 database,
             } => {
                 let mut follower = quillpay::Follower::start(&database.target()?).await?;
+                if progress {
+                    follower.report_to(|it| eprintln!("{it}"));
+                }
                 let started = Instant::now();
                 follower
                     .follow(|_| started.elapsed().as_secs() < seconds)

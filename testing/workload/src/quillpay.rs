@@ -32,7 +32,7 @@ mod verify;
 mod wrong;
 
 pub use client::{Event, Operation};
-pub use follow::{Followed, Follower};
+pub use follow::{Followed, Follower, Headway};
 pub use live::{progress_bar, show_progress};
 pub use load::{LoadOptions, load};
 pub use posting::Posting;

@@ -5,10 +5,11 @@ use std::io;
 use std::time::{Duration, Instant, SystemTime};
 
 use serde::Serialize;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::{sleep, timeout};
 
 use crate::connection::Error;
-use crate::connection::feed::{Change, Event, Row};
+use crate::connection::feed::{Change, Event, Feed, Row};
 use crate::{Failure, Histogram, Percentiles, Session, Target, TcpConnection};
 
 const NAME: &str = "quillpay";
@@ -31,6 +32,17 @@ pub struct Follower {
     transactions: u64,
     resumptions: u64,
     lags: Histogram,
+    /// That of the latest transaction.
+    lag: Duration,
+    report: Box<dyn Fn(Headway) + Send + Sync>,
+}
+
+/// How far a follower has got.
+pub struct Headway {
+    since_1970: Duration,
+    transactions: u64,
+    resumptions: u64,
+    lag: Duration,
 }
 
 #[derive(PartialEq, Eq)]
@@ -69,7 +81,14 @@ impl Follower {
             transactions: 0,
             resumptions: 0,
             lags: Histogram::default(),
+            lag: Duration::ZERO,
+            report: Box::new(drop),
         })
+    }
+
+    /// Has it call `report` whenever it confirms its position, which it does even while no commits come.
+    pub fn report_to(&mut self, report: impl Fn(Headway) + Send + Sync + 'static) {
+        self.report = Box::new(report);
     }
 
     /// Reads through one coordinator after another, for as long as `goes_on` says of its position.
@@ -116,14 +135,32 @@ impl Follower {
     async fn read(&mut self, goes_on: impl Fn(u64) -> bool) -> Result<(), Error> {
         let connection = self.target.connect(self.coordinator, &[]).await?;
         let opening = timeout(TIMEOUT, connection.into_feed(NAME, self.position, NAME));
-        let (mut feed, mut changes) = (opening.await.map_err(io::Error::from)??, Vec::new());
-        let mut confirmed_at = Instant::now();
+        let mut feed = opening.await.map_err(io::Error::from)??;
+        while timeout(TIMEOUT, self.read_for_a_while(&mut feed, &goes_on))
+            .await
+            .map_err(io::Error::from)??
+        {
+            feed.confirm(self.position)?;
+            (self.report)(Headway {
+                since_1970: since_1970(),
+                transactions: self.transactions,
+                resumptions: self.resumptions,
+                lag: self.lag,
+            });
+        }
+        Ok(())
+    }
+
+    /// Stops between two transactions, once a confirmation is due. Returns whether it is to go on.
+    async fn read_for_a_while(
+        &mut self,
+        feed: &mut Feed<impl AsyncRead + AsyncWrite + Unpin>,
+        goes_on: impl Fn(u64) -> bool,
+    ) -> Result<bool, Error> {
+        let (began, mut changes) = (Instant::now(), Vec::new());
         loop {
-            match timeout(TIMEOUT, feed.next())
-                .await
-                .map_err(io::Error::from)??
-            {
-                Event::Commit(lsn, _) | Event::Keepalive(lsn) if !goes_on(lsn) => return Ok(()),
+            match feed.next().await? {
+                Event::Commit(lsn, _) | Event::Keepalive(lsn) if !goes_on(lsn) => return Ok(false),
                 Event::Change(change) => changes.push(change),
                 Event::Commit(end, time) if end > self.position => {
                     let wrong = || {
@@ -132,21 +169,21 @@ impl Follower {
                         ))
                     };
                     self.books.apply(&changes).ok_or_else(wrong)?;
-                    self.lags.record(since_1970().saturating_sub(time));
+                    self.lag = since_1970().saturating_sub(time);
+                    self.lags.record(self.lag);
                     (self.position, self.transactions) = (end, self.transactions + 1);
                     changes.clear();
                 }
                 Event::Keepalive(lsn) => self.position = self.position.max(lsn),
-                Event::Begin if changes.is_empty() => {}
+                Event::Begin if changes.is_empty() => continue,
                 other => {
                     return Err(Error::Unexpected(format!(
                         "{other:?} out of turn in a feed"
                     )));
                 }
             }
-            if changes.is_empty() && confirmed_at.elapsed() > CONFIRM_EVERY {
-                confirmed_at = Instant::now();
-                feed.confirm(self.position)?;
+            if changes.is_empty() && began.elapsed() > CONFIRM_EVERY {
+                return Ok(true);
             }
         }
     }
@@ -218,6 +255,17 @@ fn integers(row: &Row) -> Option<Vec<i64>> {
 
 fn since_1970() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+impl fmt::Display for Headway {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [time, lag] = [self.since_1970, self.lag].map(|it| it.as_secs_f64());
+        write!(
+            f,
+            "{time:.3} {} {lag:.3} {}",
+            self.transactions, self.resumptions
+        )
+    }
 }
 
 impl fmt::Display for Followed {

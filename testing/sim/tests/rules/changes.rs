@@ -205,7 +205,7 @@ fn tell_of_a_short_tail(bugs: &[&'static str], story: impl AsyncFn(&Bank)) {
 
 #[test]
 fn a_reader_that_slowly_falls_many_tails_behind_has_no_shard_walked() {
-    tell_of_a_short_tail(&[], async |bank| {
+    tell_of_a_short_tail(&["drop-a-tails-overflow"], async |bank| {
         let (_, mut stream) = bank.live_stream().await;
         take_reading_costs();
         let mut changes = lag_behind_payments(bank, &mut stream, 200).await;
@@ -221,7 +221,7 @@ fn a_reader_that_slowly_falls_many_tails_behind_has_no_shard_walked() {
 
 #[test]
 fn a_late_reader_has_each_shard_walked_once_though_the_tails_move_on() {
-    tell_of_a_short_tail(&[], async |bank| {
+    tell_of_a_short_tail(&["drop-a-tails-overflow"], async |bank| {
         let start = bank.now().await;
         bank.pay_both(40).await;
         take_reading_costs();
@@ -239,7 +239,7 @@ fn a_late_reader_has_each_shard_walked_once_though_the_tails_move_on() {
 
 #[test]
 fn a_reader_that_is_behind_the_tail_needs_one_walk_after_a_failover() {
-    tell_of_a_short_tail(&[], async |bank| {
+    tell_of_a_short_tail(&["drop-a-tails-overflow"], async |bank| {
         let (_, mut stream) = bank.live_stream().await;
         let mut changes = lag_behind_payments(bank, &mut stream, 60).await;
         take_reading_costs();

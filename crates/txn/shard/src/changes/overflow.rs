@@ -49,7 +49,9 @@ impl Replica {
 
     /// Is called whenever the tail has sealed more.
     pub fn save_tail_overflow(self: &Rc<Self>, leader: &Rc<Leader>) {
-        let Some(tail) = self.tail_extent().filter(|it| it.start < it.middle) else {
+        let is_due =
+            |it: &TailExtent| it.start < it.middle && !base::planted!("drop-a-tails-overflow");
+        let Some(tail) = self.tail_extent().filter(is_due) else {
             return;
         };
         for backlog in self.begin_to_grow_backlogs(leader, tail) {

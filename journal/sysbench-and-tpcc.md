@@ -35,6 +35,7 @@ From `pg_stat_statements`. A *trip* is a round trip from the coordinator to the 
 Several guesses were wrong:
 
 - **Retries** are not it. One of 5,580 sysbench transactions got `40001`, and no TPC-C transaction did.
+  That is with uniform keys. With sysbench's own skewed keys, two tables of 10,000 rows and 16 threads, **it retries about once for each commit**, both before these changes and after. [The default level](stale-reads.md#what-it-costs) is known to cost such a mix.
 - **Planning** is not it. Binding and planning do not appear in the profile.
 - **Commits** seem to be carried. Each takes about one trip and one sync, where two phases would take two of each. That is judged by the time, and not by a counter.
 
@@ -93,6 +94,7 @@ Loading TPC-C showed another cost. An `INSERT` of 1,024 rows with ten literals e
 ## A driver's batch under a timeout
 
 A batch runs on the clock of its first statement, so batches had been turned off under any `statement_timeout`. 200 inserts then took 1,825 frames, and now take under 40.
+On real processes, psycopg's `executemany` of 2,000 inserts under a timeout took 0.585 s before, and 0.106 after, beside 0.09 with no timeout. That is one run each, of a release build and then a lightly optimised one.
 
 | option | verdict |
 |---|---|
@@ -101,3 +103,4 @@ A batch runs on the clock of its first statement, so batches had been turned off
 | **drop the batch after an eighth of the timeout, undo it, and run its statements in turn** | Chosen. It runs on a stack of its own, so that it can be dropped in the middle of a computation |
 
 That eighth still counts against the first statement, as [a blind attempt does](bugs/bx-timeout-of-a-whole-transaction.md). So no timeout comes late, and a first statement that needs over seven eighths of its time can fail.
+The abandoned work is wasted too: 400 costly inserts under a timeout of 500 ms took 2.8 s, beside 1.6 with none. The earlier build took 2.0 and 1.5.

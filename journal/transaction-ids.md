@@ -31,7 +31,8 @@ The lead need only cover the time until the registration is *stamped*, and the o
 It is now twice the time until the stamp, or the whole registration's time if that is longer, which costs nothing. The commit also deletes the id's row while it asks whether the id has passed, and not afterwards.
 
 In the simulator, with commits carried, a one-row transaction takes 13 hops. With its id it took 24, and now takes 22. If a sync lasts ten hops, it takes 23 without an id and 42 with one, which is 1.8 times, and none of that is a wait for the id.
-This was not timed on real processes.
+On real processes, one client's median time with an id was 2.3, 2.7 and 2.9 times that without, and is now 1.4, 1.4 and 1.8 times. The id added 1.6 to 1.9 ms, and now adds 0.7 to 1.4.
+The machine was busy. The earlier build was a release build and the later one lightly optimised, which flatters the ratio but not the added time.
 
 What is left is the registration's own commit. Giving out the id before that ends would hide it, but a registration that came late would then have to fail its transaction, at every failover and every stall.
 

@@ -22,7 +22,7 @@ A `COMMIT` or a `ROLLBACK` in the body first runs the rest of the query. A stabl
 | For a later row's error, keep the rows that came before it | A shard fails a whole page, so nobody knows which row it was. |
 | **Start a query that has failed again, with all that may fail kept in turn** | Chosen. It has had no effect, and a loop that meets no error pays nothing. In a recursion only the innermost loop does so, or each level would double the work. |
 | Read a loop that only locks through a cursor, which already passes over the rows that its transaction has changed | A `DO` would take a round trip for each lock, and one for each write. A lost race could no longer be retried by the statement. |
-| **Lock all its rows first as before, and watch their keys** | Chosen. A write that has been put off is made early only if it names the row that is about to be fetched. Under a `LIMIT`, PostgreSQL would fetch another row for one that it passes over, and this does not. |
+| **Lock all its rows first as before, and watch their keys** | Chosen. A write that has been put off is made early only if it names the row that is about to be fetched. Under a `LIMIT`, PostgreSQL would fetch another row for one that it passes over, and this does not. So a loop with a `LIMIT` other than 1 is read through a cursor after all, at that cost. |
 
 **A wrong guess.** `WHERE n > setting() ORDER BY id` was first tested row by row, in the order of the primary key. PostgreSQL scans and sorts there, and so tests every row before the first `set_config`. An index now gives the order only under a `LIMIT`.
 Another: a column that reads the session was to be pulled up to its reader always. PostgreSQL works it out below an outer join, so it now moves only with a neighbour that moves.

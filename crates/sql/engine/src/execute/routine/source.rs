@@ -60,6 +60,22 @@ pub(super) enum Needed {
     Never,
 }
 
+/// A locked row that a loop's body has changed is passed over, and does not count towards the limit.
+/// The first row is fetched before the body runs.
+fn locks_under_a_limit(plan: &Plan) -> bool {
+    fn limits_to_several(query: &planner::Node) -> bool {
+        match &query.operator {
+            planner::Operator::Project(it) => limits_to_several(&it.input),
+            planner::Operator::Limit(it) => it.count.as_ref().is_some_and(|count| {
+                !matches!(count, types::Expr::Constant(types::Value::Integer(..=1)))
+            }),
+            _ => false,
+        }
+    }
+    !plan.plan_context.locked.is_empty()
+        && matches!(&plan.root, Root::Query(query) if limits_to_several(query))
+}
+
 impl Needed {
     /// Whether the values cannot wait for a blind commit. For one that has been [fitted to its plan](Self::for_plan).
     pub(super) fn is_now(self) -> bool {
@@ -67,7 +83,9 @@ impl Needed {
     }
 
     pub(super) fn for_plan(self, plan: &Plan) -> Self {
-        if self == Self::ByLoop && plan.plan_context.timing.shows_reading_ahead {
+        if self == Self::ByLoop
+            && (plan.plan_context.timing.shows_reading_ahead || locks_under_a_limit(plan))
+        {
             return Self::AtFetch;
         }
         let only_locks =

@@ -52,6 +52,7 @@ So the first case shows a cluster that stays full. It did not reproduce the halt
 
 **A wrong guess.** The first case at first failed after the change too, with a log of 409 MiB and a store of 235. I had taken a retention of 2 s to keep the store small.
 But [old versions are kept for an absent replica](../docs/internals/gc.md#old-versions) as well, for up to `--longest-snapshot`. The case now sets that to 5 s, and still fails without the change.
+With so short a limit, a starved debug build then got `72000`. So the case now rewrites 5 MB at a time, as many bytes in all, and repeats a statement that gets that.
 
 ## What remains
 

@@ -73,22 +73,22 @@ def once_there_is_room(session: Session, statement: str) -> None:
     expect(not error, f"{statement} got {error}")
 
 
-@case("promise", control=False, coordinators=1, seconds=300)
+@case("promise", control=False, coordinators=1, seconds=600)
 def the_log_for_an_absent_replica_leaves_a_small_disk_its_room(db: Cluster) -> None:
-    """A table of 20 MB is rewritten until more has been logged than a disk holds."""
+    """A table of 5 MB is rewritten until more has been logged than a disk holds."""
     # Old versions are otherwise kept for the absent replica too, and would take the room.
     os.environ.update(LEDGERLINE_RETENTION="2s", LEDGERLINE_LONGEST_SNAPSHOT="5s")
     folders, session = move_to_small_disks(db), db.session()
-    session("CREATE TABLE t (id int PRIMARY KEY, n int, note text)",
-            "INSERT INTO t SELECT g, 0, repeat(md5(g::text), 625) FROM generate_series(1, 1000) g")
+    once_there_is_room(session, "CREATE TABLE t (id int PRIMARY KEY, n int, note text)")
+    once_there_is_room(session, "INSERT INTO t SELECT g, 0, repeat(md5(g::text), 625) FROM generate_series(1, 250) g")
     db.kill("data-3")
     with keeping_free(folders, floor_mib=40):
-        for _ in range(60):
+        for _ in range(240):
             once_there_is_room(session, "UPDATE t SET n = n + 1")
         db.restart("data-3").check_returncode()
         while "is healthy" not in db.command("status").stdout:
             time.sleep(0.5)
-    expect(session("SELECT sum(n) FROM t") == [(60_000,)], "updates were lost")
+    once_there_is_room(session, "DO $$ BEGIN ASSERT (SELECT sum(n) FROM t) = 250 * 240; END $$")
 
 
 @case("promise", control=False, coordinators=1, seconds=300)

@@ -42,4 +42,17 @@ The lease is counted in timestamps, and no rule of safety ties those to a clock.
 
 - Timestamps run ahead of the wall clock by the leap, and take ten times as long to come back. A new primary already starts up to 2 s ahead. Leaps that have not been made up may total 1 s, so that a flapping node cannot drive them on. Past that, a leader waits as before.
 - A leap ends the other shards' leases, so their next reads wait for one round of the log. Serializable commits that are under way renew their watches.
-- The halves of a split still wait. A child cannot confirm its parent's draws, so a leap there would make sequences skip numbers.
+- The halves of a split wait 100 ms before they ask. A child cannot confirm its parent's draws, so a leap at once would make sequences skip numbers. At first they did not ask at all, and the run below showed what that cost.
+
+## On real processes
+
+This is the check of the promises with all its workloads and only `kill-data` and `kill-primary`, for 45 s, with each fault held for 1.6 s and not 6. The machine was shared, with its compilers paused.
+A gap is the check's own, for each of three coordinators. It includes up to 80 ms of its probe's rest, so the check allows 380 ms.
+
+| ms | before, in a release build | with the leap, in a debug build, and none for splits |
+|---|---|---|
+| a data node is killed, four times | 147 to 413, median 273. Two were over 380 | 90 to 288, median 129 |
+| the primary is killed, five times | 103 to 281 | 91 to 376 |
+
+The probes share one Python process, which was often late: in the gaps of 251 to 288 ms, other clients of that coordinator never missed two windows of 50 ms running.
+The longest gaps after the primary's death came over a second later. Before, they were a shard's handover to its restarted node. The 376 ms came as a shard split.

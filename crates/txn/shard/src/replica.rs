@@ -362,7 +362,7 @@ impl StateMachine for Machine {
                 slots,
                 replica.node.host.or_halt(handover_state),
             );
-            replica.any_leader().inspect(|it| it.allow_a_leap());
+            replica.any_leader().inspect(|it| it.lease.note_election());
         }
         replica.remind_children(&leader_term);
     }

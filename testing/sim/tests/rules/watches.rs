@@ -194,6 +194,24 @@ fn nor_at_either_half_of_a_shard_that_has_split() {
 }
 
 #[test]
+fn a_watch_holds_up_the_halves_of_a_split_for_only_a_moment() {
+    let mut settings = Settings::default();
+    // The oracle leaps by up to half of this.
+    settings.oracle.window = 4 * SPAN;
+    for account in [Bob, Carol] {
+        let bugs = ["wait-out-an-inherited-lease"];
+        tell_with(settings.clone(), &bugs, async |bank| {
+            let watcher = bank.watcher(Read::Key).await;
+            bank.split_off(account).await;
+            let transfer = async { bank.prepared_transfer().await.commit().await };
+            let host = bank.sim.host();
+            host.timeout(150 * MILLISECOND, transfer).await.unwrap();
+            assert_eq!(watcher.decide().await, Verdict::PastDeadline);
+        });
+    }
+}
+
+#[test]
 fn a_silent_coordinators_watch_lasts_until_its_deadline_and_no_longer() {
     tell_catching(&["sweep-a-watch"], async |bank| {
         let (first, second) = (

@@ -3,10 +3,11 @@
 //! A leader logs "I may serve snapshots up to L". If it is deposed without knowing, its answers stay
 //! right, because its successor lets nothing commit at or below L. No clock is involved.
 //! A leader that hands over lowers L to what it has really promised, so its successor seldom waits.
-//! What is left of it after an election is not waited out either: the oracle is asked to skip the timestamps up to L.
+//! What is left of it is not waited out: the oracle is asked to skip the timestamps up to L.
 
 use std::cell::Cell;
 use std::future::pending;
+use std::mem;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -18,14 +19,17 @@ use crate::machine::Command;
 
 /// The longest pause between asking the oracle whether earlier leases have ended.
 const MAX_PAUSE: Duration = Duration::from_millis(100);
+/// How long the halves of a split wait before they ask for a leap. The draws that the parent has just answered
+/// need a timestamp within its lease. A child cannot confirm them, so their numbers would otherwise be skipped.
+const WAIT_AFTER_A_SPLIT: Duration = Duration::from_millis(100);
 
 pub struct Lease {
     /// The highest snapshot at which an earlier leader may answer.
     pub inherited: Timestamp,
     /// Whether the oracle is known to have passed that.
     is_inherited_over: Cell<bool>,
-    /// Whether the oracle may be asked to leap past that. It is asked at most once.
-    may_leap: Cell<bool>,
+    /// Whether it was inherited by an election, and not by a split.
+    is_after_election: Cell<bool>,
     logged: Cell<Timestamp>,
     proposed: Cell<Timestamp>,
     served: Cell<Timestamp>,
@@ -37,7 +41,7 @@ impl Lease {
         Self {
             inherited: until,
             is_inherited_over: Cell::default(),
-            may_leap: Cell::default(),
+            is_after_election: Cell::default(),
             logged: until.into(),
             proposed: until.into(),
             served: until.into(),
@@ -57,6 +61,11 @@ impl Lease {
 
     fn covers(&self, snapshot: Timestamp) -> bool {
         snapshot <= self.logged.get() || base::planted!("read-past-lease")
+    }
+
+    /// Has its leader ask for a leap at once.
+    pub fn note_election(&self) {
+        self.is_after_election.set(true);
     }
 
     /// Whether every timestamp still to be issued is above every earlier leader's lease.
@@ -123,30 +132,25 @@ impl Leader {
         }
     }
 
-    /// Spares a leader that has just been elected the wait for the inherited lease.
-    ///
-    /// The halves of a split do wait. A leap would overtake the draws that the parent has just answered,
-    /// and the child cannot confirm those, so their numbers would be skipped.
-    pub fn allow_a_leap(&self) {
-        let may_leap = self.node.router.cluster_version() >= ClusterVersion::V8
-            && !base::planted!("wait-out-an-inherited-lease");
-        self.lease.may_leap.set(may_leap);
-    }
-
-    /// Asks the oracle until it has passed the inherited lease.
+    /// Asks the oracle until it has passed the inherited lease, and asks it once to leap there.
     pub async fn watch_inherited_lease(self: Rc<Self>) {
+        let (oracle, lease, began) = (&self.node.oracle, &self.lease, self.node.host.now());
+        let mut may_leap = self.node.router.cluster_version() >= ClusterVersion::V8
+            && !base::planted!("wait-out-an-inherited-lease");
         while !base::planted!("ignore-earlier-lease") {
-            let Ok(now) = self.node.oracle.now().await else {
+            let Ok(now) = oracle.now().await else {
                 continue;
             };
-            let Some(left) = self.lease.inherited.0.checked_sub(now.timestamp.0) else {
+            let Some(left) = lease.inherited.0.checked_sub(now.timestamp.0) else {
                 break;
             };
             base::rare!("shard: a new leader waits out an earlier lease");
             let pause = Duration::from_nanos(left).clamp(MAX_PAUSE / 20, MAX_PAUSE);
-            let (oracle, lease) = (&self.node.oracle, &self.lease);
+            let is_due =
+                lease.is_after_election.get() || self.node.host.now() - began >= WAIT_AFTER_A_SPLIT;
+            let asks = is_due && mem::take(&mut may_leap);
             let leap = async {
-                if !(lease.may_leap.take() && oracle.leap_past(lease.inherited).await) {
+                if !(asks && oracle.leap_past(lease.inherited).await) {
                     pending().await
                 }
             };

@@ -56,3 +56,12 @@ A gap is the check's own, for each of three coordinators. It includes up to 80 m
 
 The probes share one Python process, which was often late: in the gaps of 251 to 288 ms, other clients of that coordinator never missed two windows of 50 ms running.
 The longest gaps after the primary's death came over a second later. Before, they were a shard's handover to its restarted node. The 376 ms came as a shard split.
+
+In one more such run of the build before, a coordinator's crash or freeze left the others with gaps of 91 to 209 ms. A freeze of the primary took 640 to 789 ms, and one of a data node 557 to 628. One of those nine was over the 780 that the check allows.
+
+## A freeze soon after another
+
+In that run a second data node froze 9 s after the first, and **commits stopped for 1,032 to 1,199 ms**, where a second is promised once machines have stalled.
+Followers that have seen a stall do not act on a probe, and so waited for their election timeouts. Those grow with rank, and the frozen leader has the first rank. So the best follower stood after 900 to 1,100 ms. No story had timed this.
+
+Followers that have probed their leader now all stand at the least timeout, after 800 to 900 ms, and settle who wins as they do after a crash. That was not run again on real processes.

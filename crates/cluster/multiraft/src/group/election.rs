@@ -18,7 +18,7 @@ use crate::message::Position;
 /// For this long after hearing from its leader, a follower ignores candidates.
 pub const LOYAL_TICKS: usize = 8;
 /// The least silence after which a follower stands.
-const ELECTION_TICKS: usize = 9;
+pub const ELECTION_TICKS: usize = 9;
 /// Each candidacy that comes to nothing makes the next more patient, up to this many times, so
 /// that even very slow disks can finish an election.
 const MAX_BACKOFFS: usize = 4;
@@ -111,6 +111,10 @@ impl Group {
         is_outbid
     }
 
+    pub(super) fn is_term_vacant(&self) -> bool {
+        self.ambition.vacant_term == Some(self.term())
+    }
+
     fn has_place(&self) -> bool {
         self.is_voter()
             || self.configuration.is_demoted(self.context.node)
@@ -152,14 +156,13 @@ impl Group {
     }
 
     fn timeout(&self) -> usize {
-        let is_vacant = self.ambition.vacant_term == Some(self.term());
         let rank = match self.context.commons.is_sick() {
             true => self.rank() + SICK_RANK,
             false => self.rank(),
         };
         if self.contents.applied().is_none() || self.context.is_leaving.get() {
             RELUCTANT_TICKS
-        } else if is_vacant {
+        } else if self.is_term_vacant() {
             1 + 2 * rank
         } else {
             let backoffs = self.ambition.candidacies.min(MAX_BACKOFFS);

@@ -4,6 +4,7 @@
 //! - **It is frozen or cut off** if it has been silent for half a second, and its node answers no probe
 //!   either. A busy core does not look like that, since another thread answers probes. A starved machine
 //!   does. So this rule is used only while nothing else has been late.
+//! - **It has had all its time** after the least election timeout. Nobody then waits for the turn of its rank.
 //!
 //! Each follower judges alone, and one that still trusts the leader ignores candidates. So a wrong
 //! verdict causes an election only if a majority shares it.
@@ -12,10 +13,11 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use base::{Instant, Term};
-use raft::INVALID_ID;
+use raft::{INVALID_ID, StateRole};
 use rpc::Link;
 
 use super::Group;
+use super::election::ELECTION_TICKS;
 use crate::context::TICK;
 
 /// A leader that has been silent for this long has missed a heartbeat, and is probed.
@@ -63,6 +65,15 @@ impl Group {
 
     pub(super) fn tick_suspicion(&mut self) {
         let Some(link) = self.leaders_link() else {
+            // A follower has stopped naming its leader by now.
+            if self.raft.election_elapsed == ELECTION_TICKS
+                && self.suspicion.0 == Some(self.term())
+                && !self.is_term_vacant()
+                && self.raft.state == StateRole::Follower
+                && !base::planted!("stand-in-turn-after-a-stall")
+            {
+                self.give_up_leader();
+            }
             return;
         };
         let (stalls, host) = (&self.context.stalls, &self.context.host);

@@ -171,6 +171,7 @@ fn each_planted_bug_fails_the_story_that_is_about_it() {
             "serve-any-generation",
             "serve-behind-the-fence",
             "ship-nothing-among-pieces",
+            "stand-in-turn-after-a-stall",
             "take-admission-on-trust",
             "confirm-from-an-old-disk",
             "vouch-against-the-oracles",

@@ -133,3 +133,28 @@ fn a_machine_that_has_begun_to_stall_is_given_longer() {
         });
     });
 }
+
+#[test]
+fn a_freeze_takes_a_second_once_machines_have_stalled() {
+    prove(&["stand-in-turn-after-a-stall"], |bug| {
+        for seed in 0..6 {
+            tell(seed, &layout_that(seed >= 2), bug, async |scene| {
+                let victim = match seed % 2 {
+                    0 => scene.a_leader(),
+                    _ => scene.primary(),
+                };
+                scene.cluster.members().for_each(|it| it.pause());
+                scene.sim.sleep(250 * MILLISECOND).await;
+                scene.cluster.members().for_each(|it| it.resume());
+                scene.sim.sleep(SECOND / 2).await;
+
+                let since = scene.witnesses.now();
+                victim.pause();
+                scene.sim.sleep(SECOND + SECOND / 2).await;
+                let gap = scene.witnesses.longest_gap(since) - REST;
+                println!("commits stopped for {gap:.0?}");
+                assert!((700 * MILLISECOND..SECOND).contains(&gap));
+            });
+        }
+    });
+}

@@ -92,6 +92,9 @@ Three clusters ran side by side, each at 20,000 transfers a second, so that a cr
 A busy cluster needs only 187 µs for a transfer, so 20 µs are 11% of that, and 5% would be 9 µs. **The change log alone takes that much, before anyone reads it**, and the readers take as much again.
 The log's cost is in the data nodes' cores, and no function has much of it. It is a fourth row of about 130 bytes, beside about 210 of rows and old versions, which three replicas copy, sort and write.
 
+Flat out, the cost was higher. One run each of 4 s, with 2,048 clients on 29 cores that other tests shared, made 183,446 transfers a second with no reader and 142,866 with both: **22% fewer**.
+The feed's lag then had a p99 of 305 ms, and its thread took 3.2 µs. The old code made 129,969 with both, at 365 ms and 4.7 µs, but the servers' CPU for each transfer was no higher, so that difference may be noise.
+
 | idea | why it was not built |
 |---|---|
 | Take no lock on a log's piece, and do not look for an earlier one | The profile gives those about 1 µs, and they are in the path of every commit |

@@ -56,6 +56,20 @@ impl Padding {
         Self(Form::Renaming(Arc::new(Renaming { tail, names })))
     }
 
+    /// The same for a program that reads only the columns which `read` gives. It may then have no names to put in.
+    #[must_use]
+    pub(crate) fn for_reading(&self, read: impl FnOnce(&mut dyn FnMut(usize))) -> Self {
+        let Form::Renaming(renaming) = &self.0 else {
+            return self.clone();
+        };
+        let mut is_needed = false;
+        read(&mut |column| is_needed |= renaming.names.iter().any(|it| it.position == column));
+        match is_needed {
+            true => self.clone(),
+            false => Self(renaming.tail.clone().map_or(Form::None, Form::Tail)),
+        }
+    }
+
     fn tail(&self) -> Option<&Arc<Tail>> {
         match &self.0 {
             Form::None => None,

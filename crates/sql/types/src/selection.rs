@@ -178,6 +178,8 @@ pub enum Selected {
 /// Runs a [`Selection`] over rows as they are read.
 pub struct Selector<'a> {
     selection: &'a Selection,
+    /// As much of its padding as it needs.
+    padding: Padding,
     /// What is run in its place, once enough rows have been fed for that to pay.
     folded: Option<Box<Selection>>,
     fed: usize,
@@ -234,6 +236,7 @@ impl<'a> Selector<'a> {
     pub fn new(selection: &'a Selection, parameters: &'a [Value]) -> Self {
         Self {
             selection,
+            padding: (selection.padding).for_reading(|mut visit| selection.each_column(&mut visit)),
             folded: None,
             fed: 0,
             totals: Totals::of(selection, parameters).map(Box::new),
@@ -252,7 +255,7 @@ impl<'a> Selector<'a> {
         if self.selection.filter.is_none() && self.add_to_totals(row) {
             return Ok(());
         }
-        let row = &*self.selection.padding.fill(row)?;
+        let row = &*self.padding.fill(row)?;
         if !self.admits(row)? || self.add_to_totals(row) {
             return Ok(());
         }

@@ -108,3 +108,39 @@ The balancer's own plans were counted in its imagined clusters, when one node jo
 | 8 | 32 | 0.46 | 0.33 | none |
 
 With one shard to a node, a split writes all three of its child's replicas, and a child may move in the second wave. A node with much data has many shards, so that was left as it is.
+
+## What bounds a refill, and three changes that gained nothing
+
+All of this is beside 4,000 transfers a second, with the senders on tmpfs, and a harness around `bench/refill`. "Busy" is a load average of 30 to 100. "Paused" means that the compilers were, though other tests still ran.
+Each figure is one run of the code as it stays, and includes the node's start and the throttle's climb of 3 s.
+
+| receiver's memory | its disk | rows | host | MB/s | p99 ms before; meanwhile |
+|---|---|---|---|---|---|
+| 12.6 GiB | tmpfs | 2.0 GB, of 250 bytes | paused | 221 | 11; 16 |
+| 12.6 GiB | tmpfs | the same | busy | 123 | 16; 30 |
+| 12.6 GiB | shared | 1.2 GB, of 47 bytes | busy | 82, and 137 | 131; 106, and 6; 11 |
+| 12.6 GiB, with a throttle eight times as bold | shared | the same | busy | 186 | 4; 8 |
+| 512 MiB, with that throttle | shared | 0.8 GB, of 47 bytes | busy | 53, and 44 | 16; 22, and 23; 21 |
+
+So the target of 200 MiB a second is met only narrowly, once, with much memory and no real disk. Three bounds were found:
+
+- **With much memory, the throttle.** It yields to any delay of over 10 ms, and a busy host has those with no copy at all. It learns what is usual only at its least rate, which it seldom reaches.
+- **With little memory, the flush.** By `strace`, one took 140 ms for about 9 MB of rows. 45 ms went to writing them, and most of the rest to over twenty syncs in turn, since RocksDB takes in each family's files with four or more.
+  That also leaves files of about 2 MB: 1,223 of them for 2.2 GB.
+- **Next, the one merging thread,** at 3.7 s for 1.15 GB of small rows. Half of that was indexing rows that nobody would read.
+
+Two commits attacked those, and are kept off the main line. "Slow a copy only for delays beyond those from before it began" learns the usual delay while nothing is copied.
+"Leave a snapshot's runs unmerged, and flush them in the cache's unused memory" does as it says, which makes flushes up to three times as large. They were timed only together, on a receiver of 512 MiB with the compilers paused. The senders had the new code throughout.
+
+| MB/s, in turn | old receiver | new receiver |
+|---|---|---|
+| 0.7 GB of rows of 250 bytes, whole | 159, 163 | 162, 153 |
+| small rows, from the third second to the seventh, beside a run of CI | 87, 153 | 72, 140 |
+
+The new code left half as many files, took 30 MiB more, and was **no faster**. I had guessed that a flush's fixed cost would bound a small node on any disk, but it does so only while others keep the disk's syncs slow.
+What bounds it at 160 was not found. The change to the throttle was never timed where it should gain, which is with much memory on a busy host.
+
+The design that would end both the syncs and the small files is to stream each snapshot into large table files of its own, and take those in once. It was not built.
+
+**Adding a node** was counted once on real processes: a fourth joined three that had 1.2 GB in nine shards. Six shards each moved once, and one was split twice. No row was in two steps.
+A child is written to all three of its replicas, so 1,063 MB were copied to give the new node its 894.

@@ -68,3 +68,6 @@ The sifter now asks the compaction filters which tables are dropped.
 
 A table of 20 million rows was dropped beside 2,000 transfers a second, with a retention of 2 s. `DROP TABLE` took 0.12 s, and after 21 s a store had gone from 896 MB to 107.
 The transfers' p99 was 23 to 43 ms before, and 39 to 60 ms during those seconds. None took over 85 ms. That is one run, on twelve cores of a busy machine whose disk all three nodes shared.
+
+A partition of about 2 GB was later dropped on a cluster that had the least priority beside a run of CI. It was already seconds behind, at about 1,000 transfers a second of the 4,000 offered.
+`DROP TABLE` took 7 s, the rate later fell to about 50, and most of the space was still taken after a minute. How much of that was starvation is not known. 100 million rows remain untimed.

@@ -40,3 +40,28 @@ Since the port, one index on 200,000 rows has taken 242.8 ms against PostgreSQL'
 
 At a load of 110 builds took twice PostgreSQL's time, since their threads have low priority. In all they use about 4 µs of processor time a row. Of that, 42% is the three stores' flushing, merging, compacting and scrubbing, and 27% the nodes' own threads.
 At that load the p99 of 2,000 transfers a second was 0.6 s alone, and 3.1 s beside builds run back to back. Only the lane for large commands paces a build.
+
+## Builds that are interrupted
+
+In 0.4.1 two builds got no answer in 75 s, beside a rolling restart and a drain. That did not repeat with bulk builds. These built an index on 4 million rows under 300 transfers a second, at a load of about 60, once each:
+
+| beside | the index was valid after |
+|---|---|
+| nothing | 11.5 s |
+| a rolling restart of the data nodes | 6.9 s |
+| a data node killed every 2 s | 13.8 s |
+| the two coordinators killed in turn, one every 4 s | 31 s |
+
+Reading the code for the last row showed three ways to lose work. The first two have stories with planted bugs.
+
+| fault | fix |
+|---|---|
+| Progress is recorded only after a round, which is up to 16 million entries. An adopter that dies within its first round has gained nothing, and after three such the index is removed. A round that ended within a page recorded nothing at all | After an interruption rounds start at a 256th of their size, and double. The frontier is noted between pages |
+| The builder's lock is lost with its shard's leader, and was not taken again. Another coordinator then built the same index beside it, and used up an adoption | The builder takes the lock again every 100 ms, and an adopter must find it free twice, half a second apart |
+| A lot had three attempts with no pause, and an entry that was left had one. Then the whole round was read and sorted again | Each has twenty, with a pause after a fault |
+
+Small rounds from the start would also save the first round. They were not built, since every build would pay for later rounds that fall among earlier ones. The time beside killed coordinators was not measured again.
+
+With the fixes, one build on real processes ran beside a rolling restart, a split and two kills. It ended without an error, and its index matched all 4,005,464 rows. **It took 112 s, so it does not show the time that was sought.**
+The cluster ran at the lowest priority on a full machine, where two nodes' threads waited for a processor 6 and 12 times as long as they ran. A build with no restart or kill, at the same priority and a higher load, had not ended after 120 s.
+The drain of that run was refused, since a node had yet to come back. So a drain is covered only by a story, in which each build beside all four kinds of fault must end within 20 s.

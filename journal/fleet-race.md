@@ -119,3 +119,11 @@ About 0.3% of the transfers are declined for lack of funds, so 149,500 is all th
    That is two failures at once, which three replicas do not survive. Nothing in that node's log explains its silence, so the host is only the likely cause.
 
 Every audit was exact. Afterwards all 40 million accounts agreed with the ledger, which held exactly the 103,949,007 postings that had been acknowledged.
+
+## The questions for the release
+
+Written before any machine was borrowed.
+
+1. With 8 coordinators, what do `idempotent`, `ledger-cached` and `ledger` do for five minutes each at 150,000 a second?
+2. Does a feed now keep up with the fleet, through the loss of a coordinator, the primary, a data node and a zone, and is its copy right?
+3. Do 256 data machines carry a million `idempotent` transfers a second, and what is the ceiling of `ledger-cached`? One machine cannot hold that many nodes under load.

@@ -70,4 +70,4 @@ A table of 20 million rows was dropped beside 2,000 transfers a second, with a r
 The transfers' p99 was 23 to 43 ms before, and 39 to 60 ms during those seconds. None took over 85 ms. That is one run, on twelve cores of a busy machine whose disk all three nodes shared.
 
 A partition of about 2 GB was later dropped on a cluster that had the least priority beside a run of CI. It was already seconds behind, at about 1,000 transfers a second of the 4,000 offered.
-`DROP TABLE` took 7 s, the rate later fell to about 50, and most of the space was still taken after a minute. How much of that was starvation is not known. 100 million rows remain untimed.
+`DROP TABLE` took 7 s, the rate later fell to about 50, and most of the space was still taken after a minute. That looks like starvation: restarted in the same way, the cluster made about 130 a second, while a serving thread ran for 0.4 s and waited 21 s for a processor. 100 million rows remain untimed.

@@ -1,11 +1,16 @@
 """Data nodes whose disks are small file systems of their own."""
 
+import contextlib
+import os
 import shutil
 import subprocess
 import tempfile
+import threading
 import time
+from collections.abc import Iterator
+from pathlib import Path
 
-from rig import case, expect
+from rig import Cluster, Session, case, expect
 
 
 def move_to_small_disks(db):
@@ -37,3 +42,68 @@ def a_large_lock_works_in_the_last_of_the_reserve(db):
     session("BEGIN ISOLATION LEVEL READ COMMITTED", lock(10), lock(30000), "COMMIT")
     error = session.error(lock(80000))
     expect(not error, f"a lock of 80,000 rows got {error}")
+
+
+def free_mib(folder: Path) -> int:
+    return shutil.disk_usage(folder).free >> 20
+
+
+@contextlib.contextmanager
+def keeping_free(folders: list[Path], floor_mib: int) -> Iterator[None]:
+    """Fails if any of the disks has less free at any moment."""
+    least_mib, done = [free_mib(folders[0])], threading.Event()
+
+    def watch() -> None:
+        while not done.wait(0.01):
+            least_mib[0] = min(least_mib[0], *map(free_mib, folders))
+
+    threading.Thread(target=watch, daemon=True).start()
+    try:
+        yield
+    finally:
+        done.set()
+    expect(least_mib[0] >= floor_mib, f"a disk had only {least_mib[0]} MiB free")
+
+
+def once_there_is_room(session: Session, statement: str) -> None:
+    deadline = time.monotonic() + 30
+    while (error := session.error(statement)) == "53100" and time.monotonic() < deadline:
+        time.sleep(0.2)
+    expect(not error, f"{statement} got {error}")
+
+
+@case("promise", control=False, coordinators=1, seconds=300)
+def the_log_for_an_absent_replica_leaves_a_small_disk_its_room(db: Cluster) -> None:
+    """A table of 20 MB is rewritten until more has been logged than a disk holds."""
+    os.environ["LEDGERLINE_RETENTION"] = "2s"
+    folders, session = move_to_small_disks(db), db.session()
+    session("CREATE TABLE t (id int PRIMARY KEY, n int, note text)",
+            "INSERT INTO t SELECT g, 0, repeat(md5(g::text), 625) FROM generate_series(1, 1000) g")
+    db.kill("data-3")
+    with keeping_free(folders, floor_mib=40):
+        for _ in range(60):
+            once_there_is_room(session, "UPDATE t SET n = n + 1")
+        db.restart("data-3").check_returncode()
+        while "is healthy" not in db.command("status").stdout:
+            time.sleep(0.5)
+    expect(session("SELECT sum(n) FROM t") == [(60_000,)], "updates were lost")
+
+
+@case("promise", control=False, coordinators=1, seconds=300)
+def compactions_do_not_fill_a_disk_that_has_less_free_than_its_store_takes(db: Cluster) -> None:
+    """After a load in order of key, each small flush spans the whole store, and could have all of it rewritten."""
+    folders, session, rows = move_to_small_disks(db), db.session(), 0
+    note = "(SELECT string_agg(md5(g || '.' || part), '') FROM generate_series(1, 32) part)"
+    session("CREATE TABLE t (id int PRIMARY KEY, note text)",
+            f"CREATE TABLE notes AS SELECT g, {note} AS note FROM generate_series(1, 2000) g")
+    while not (error := session.error(f"INSERT INTO t SELECT {rows} + g, note FROM notes")):
+        rows += 2000
+    expect(error == "53100" and rows > 200_000, f"after {rows} rows, an insert got {error}")
+    for folder in folders:
+        subprocess.run(["fallocate", "-l", f"{free_mib(folder) - 200}MiB", folder / "other-files"], check=True)
+    with keeping_free(folders, floor_mib=40):
+        for remainder, name in enumerate(["data-1", "data-2", "data-3"] * 2):
+            once_there_is_room(session, f"DELETE FROM t WHERE id % 100 = {remainder}")
+            db.restart(name).check_returncode()
+        time.sleep(15)
+    expect(session("SELECT count(*) FROM t") == [(rows // 100 * 94,)], "rows were lost")

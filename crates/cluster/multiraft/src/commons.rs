@@ -163,7 +163,7 @@ impl Commons {
         (self.catch_up_bytes.fetch_update(Relaxed, Relaxed, take)).is_ok()
     }
 
-    /// Says how much log each group has room to keep for a member that is away.
+    /// Says how much log each group may keep for a member that is away, if the disk has room.
     pub fn allow_log_tails(&self, bytes: u64) {
         self.log_tail_bytes.store(bytes, Relaxed);
     }

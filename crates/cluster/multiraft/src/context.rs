@@ -11,6 +11,7 @@ use storage::Disk;
 
 use crate::agenda::Agenda;
 use crate::commons::{Board, Commons};
+use crate::log_room::LogRoom;
 
 /// The unit of all timeouts. Ticks are counted as they are run, and missed ones are never made up,
 /// so a node that was starved or frozen does not wake up and blame its peers.
@@ -37,9 +38,10 @@ pub struct Settings {
     pub cache_bytes: usize,
     /// The store is flushed, so that logs can be cut, each time the node has applied this much.
     pub flush_every_bytes: usize,
-    /// How much log a group keeps for a member that lags. One further behind needs a snapshot,
+    /// How much log a group keeps for a member that lags, while the disk has room. One further behind needs
+    /// a snapshot,
     pub log_tail_bytes: usize,
-    /// unless [the disk has room](Commons::allow_log_tails) for up to this many times as much,
+    /// unless [its rows would take longer to send](Commons::allow_log_tails) than up to this many times as much,
     pub max_log_tail_growth: usize,
     /// and the groups of its thread then keep no more than this many entries, whose index is in memory.
     pub max_kept_entries: usize,
@@ -80,6 +82,8 @@ pub struct Context {
     pub is_leaving: Cell<bool>,
     /// For how long the store has had no room, if it has none in this turn.
     pub congested_ticks: Cell<Option<u32>>,
+    /// As of the last tick.
+    pub log_room: Cell<LogRoom>,
     pub group_count: Cell<usize>,
     /// How many ticks this thread has run. It wraps round.
     pub ticks: Cell<u32>,

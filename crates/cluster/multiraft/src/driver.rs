@@ -20,10 +20,13 @@ use crate::agenda::Mail;
 use crate::commons::{each_once, lock};
 use crate::context::{Context, TICK};
 use crate::group::{Group, MAX_INHERITED_BYTES, Writes};
+use crate::log_room::LogRoom;
 
 /// A node is quiet if in this many ticks it applies less than its [`Driver::trickle_bytes`].
 const QUIET_TICKS: u32 = 100;
 const TRICKLES_IN_A_FLUSH: usize = 128;
+/// While the log is short of room, the store is flushed and the log purged this often, however few the writes.
+const TICKS_BETWEEN_PURGES: u32 = 30;
 
 pub type Groups = BTreeMap<GroupId, Group>;
 
@@ -40,6 +43,8 @@ pub struct Driver {
     flush_at_bytes: usize,
     /// How much was unflushed when the present lull began, and for how many ticks that has lasted.
     lull: (usize, u32),
+    /// Whether the log is so short of room that any unflushed entry is worth a flush.
+    is_flush_urgent: bool,
     next_tick: LocalFuture<'static, ()>,
 }
 
@@ -60,6 +65,7 @@ impl Driver {
             flush: None,
             flush_at_bytes: draw_flush_bytes(context),
             lull: (0, 0),
+            is_flush_urgent: false,
             next_tick: context.links.pause(TICK),
         }
     }
@@ -115,6 +121,21 @@ impl Driver {
         });
     }
 
+    fn check_log_room(&mut self) {
+        let context = &self.context;
+        let room = LogRoom::on(&context.disk);
+        if context.log_room.replace(room) == LogRoom::Ample && room != LogRoom::Ample {
+            tracing::warn!(
+                "the disk is short of room, so no log is kept for replicas that are away"
+            );
+        }
+        self.is_flush_urgent =
+            room != LogRoom::Ample && context.ticks.get().is_multiple_of(TICKS_BETWEEN_PURGES);
+        if self.is_flush_urgent {
+            context.disk.log.purge();
+        }
+    }
+
     /// The disk's news comes first, while each log is as the last turn left it, and the tick last,
     /// so that no peer is thought silent while its message lies unread.
     fn take_in(&mut self, events: &Events, groups: &mut Groups) {
@@ -136,6 +157,7 @@ impl Driver {
         if events.ticked {
             self.context.ticks.update(|it| it.wrapping_add(1));
             self.context.stalls.tick(self.context.host.now());
+            self.check_log_room();
             for (&id, group) in groups.iter_mut() {
                 group.tick();
                 agenda.add(id);
@@ -229,6 +251,7 @@ impl Driver {
     /// A quiet node flushes sooner, since nothing is reclaimed of what is not flushed.
     fn is_flush_due(&self) -> bool {
         let enough = match self.lull {
+            _ if self.is_flush_urgent => 1,
             (_, QUIET_TICKS..) => self.trickle_bytes(),
             _ => self.flush_at_bytes,
         };
@@ -240,7 +263,7 @@ impl Driver {
     fn begin_flush(&mut self, groups: &mut Groups) {
         (self.writes.unflushed_bytes, self.writes.inherited_bytes) = (0, 0);
         // Otherwise a node whose lull has ended would flush each trickle before a tick could see it.
-        self.lull = (0, 0);
+        (self.lull, self.is_flush_urgent) = ((0, 0), false);
         self.flush_at_bytes = draw_flush_bytes(&self.context);
         self.writes.snapshot_awaits_flush = false;
         groups.values_mut().for_each(Group::flush_began);

@@ -37,6 +37,7 @@ mod group;
 mod health;
 mod leadership;
 mod log;
+mod log_room;
 mod message;
 mod peer;
 mod permits;

@@ -75,6 +75,7 @@ impl Replicas {
             agenda: Rc::default(),
             is_leaving: false.into(),
             congested_ticks: None.into(),
+            log_room: Default::default(),
             group_count: 0.into(),
             turn_ended: Signal::default(),
             ticks: Default::default(),

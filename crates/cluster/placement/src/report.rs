@@ -20,8 +20,6 @@ use crate::{Bulletin, ClusterMap, Holdings, Inventory, Profile, ShardReport, Vit
 const MAX_UNREACHABLE: usize = 16;
 /// How many bytes of disk a byte of the log's entries may take: in the log, in the store, and as much to spare.
 const ENTRY_GROWTH: u64 = 4;
-/// A log may take three times what it keeps, while it copies that forward to free its oldest files.
-const LOG_TAILS_IN_THE_SPARE_ROOM: u64 = 8;
 
 /// For the oracle's group and the map's, the term and index of an entry that it has committed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -305,15 +303,12 @@ impl Reporter {
         report
     }
 
-    /// Lets a data node keep long logs for replicas that are away, in room that nothing else wants. A log
-    /// that is larger than its shard's rows would take longer to send than they would.
+    /// Lets a data node that can watch its free space keep long logs for replicas that are away. A log that is
+    /// larger than its shard's rows would take longer to send than they would.
     fn allow_log_tails(&self, report: &Report) {
-        if let (Some(headroom), Some(commons)) = (report.headroom(), self.commons()) {
-            let floor_bytes = storage::Floor::Spare.bytes(headroom.reserve_bytes);
-            let spare_bytes = headroom.space.free_bytes.saturating_sub(floor_bytes);
-            let row_bytes: u64 = report.shards.iter().map(|it| it.bytes).sum();
-            let bytes = row_bytes.min(spare_bytes / LOG_TAILS_IN_THE_SPARE_ROOM);
-            commons.allow_log_tails(bytes / report.shards.len().max(1) as u64);
+        if let (Some(_), Some(commons)) = (report.vitals.disk, self.commons()) {
+            let row_bytes = (report.shards.iter()).fold(0, |sum, it| it.bytes.saturating_add(sum));
+            commons.allow_log_tails(row_bytes / report.shards.len().max(1) as u64);
         }
     }
 

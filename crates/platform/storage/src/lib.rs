@@ -20,7 +20,7 @@ pub use account::{Account, Claim, Floor};
 pub use compaction_filter::CompactionFilter;
 pub use format_mark::FormatMark;
 pub use keys::{compare, split_stamp};
-pub use log::{Durability, Entry, Log, LogChange, Recovered};
+pub use log::{Durability, Entry, Log, LogChange, LogSize, Recovered};
 pub use medium::{Compactions, Damage, DiskSpace, Medium};
 pub use store::{
     ArePast, Batch, Change, ReadJob, SharedStore, Space, Store, Stretch, View, Visitor,

@@ -47,6 +47,14 @@ pub struct Recovered {
     pub is_cut_short: bool,
 }
 
+/// How much of the disk a log takes, with any cut entries whose files it has yet to free.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LogSize {
+    pub bytes: u64,
+    /// What it may take with no long tail in it. Cutting a smaller log gives no room back.
+    pub usual_bytes: u64,
+}
+
 pub trait Log {
     /// Makes a handle on the same log, on the thread that is to use it.
     fn share(&self) -> Box<dyn FnOnce() -> Rc<dyn Log> + Send>;
@@ -73,4 +81,9 @@ pub trait Log {
         changes: Vec<(GroupId, LogChange)>,
         durability: Durability,
     ) -> LocalFuture<'static, Result<(), DiskError>>;
+
+    fn size(&self) -> LogSize;
+
+    /// Begins to free the room of the entries that have been cut. Otherwise that waits for many more writes.
+    fn purge(&self);
 }

@@ -38,6 +38,7 @@ impl Saboteur {
     pub(super) async fn fill_disk(&self) {
         let victim = self.holder();
         tracing::info!("{}'s disk is filling", victim.name());
+        victim.drive().measure_log(0);
         victim.drive().fill_up_to(JUST_OVER_THE_RESERVE_BYTES);
         self.linger().await;
         self.fail_disk(&victim, DiskFault::Full).await;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use base::{GroupId, LocalFuture};
 use bytes::Bytes;
 use send_wrapper::SendWrapper;
-use storage::{DiskError, Durability, Entry, Log, LogChange, Recovered};
+use storage::{DiskError, Durability, Entry, Log, LogChange, LogSize, Recovered};
 
 use super::{DiskFault, Handle};
 use crate::Random;
@@ -207,4 +207,17 @@ impl Log for Handle {
             Ok(())
         })
     }
+
+    fn size(&self) -> LogSize {
+        let Some(usual_bytes) = self.device.usual_log_bytes.get() else {
+            return LogSize::default();
+        };
+        let state = self.device.log.borrow();
+        let entries = state.visible.values().flat_map(|log| &log.entries);
+        let bytes = entries.map(|it| it.data.len() as u64).sum();
+        LogSize { bytes, usual_bytes }
+    }
+
+    /// A cut frees its room at once here.
+    fn purge(&self) {}
 }

@@ -13,6 +13,11 @@ impl Drive {
         self.0.was_ever_filled.set(true);
     }
 
+    /// Its log tells its size from now on, and takes this much to be usual.
+    pub fn measure_log(&self, usual_bytes: u64) {
+        self.0.usual_log_bytes.set(Some(usual_bytes));
+    }
+
     pub fn is_filled(&self) -> bool {
         self.0.free_bytes.get().is_some()
     }

@@ -68,6 +68,8 @@ struct Device {
     fault: Cell<Option<DiskFault>>,
     free_bytes: Cell<Option<u64>>,
     was_ever_filled: Cell<bool>,
+    /// Unless this is set, the log claims to take no room.
+    usual_log_bytes: Cell<Option<u64>>,
     damage: RefCell<Option<storage::Damage>>,
     has_set_aside: Cell<bool>,
     is_congested: Cell<bool>,
@@ -114,6 +116,7 @@ impl Drive {
             fault: Cell::default(),
             free_bytes: Cell::default(),
             was_ever_filled: Cell::default(),
+            usual_log_bytes: Cell::default(),
             damage: RefCell::default(),
             has_set_aside: Cell::default(),
             is_congested: Cell::default(),

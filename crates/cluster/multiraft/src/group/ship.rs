@@ -142,7 +142,10 @@ impl Group {
         } else if is_silent {
             shipment.permit = None;
         }
-        let in_vain = (is_silent && !shipment.delivery.has_begun()).then_some(End::Failed);
+        // A disk that is short of room cuts even the entries that would follow the snapshot.
+        let is_outrun = shipment.position.index < self.raft.store().base().index;
+        let in_vain =
+            (is_outrun || is_silent && !shipment.delivery.has_begun()).then_some(End::Failed);
         let (position, Some(end)) = (shipment.position, shipment.delivery.end().or(in_vain)) else {
             return;
         };

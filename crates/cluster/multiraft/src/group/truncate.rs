@@ -1,9 +1,11 @@
 //! Cutting the log: only what the store has flushed, and of that, only what no member needs or
-//! what lies before the bounded tail that is kept for laggards.
+//! what lies before the bounded tail that is kept for laggards. That tail gives way when the disk is
+//! [short of room](LogRoom).
 
 use super::Group;
 use super::apply::Contents;
 use crate::log::GroupLog;
+use crate::log_room::LogRoom;
 use crate::message::Position;
 
 /// This much log from earlier boots is worth a flush at once. A node that kept restarting before the
@@ -78,15 +80,27 @@ impl Group {
 
     /// The index up to which the log is kept for nobody.
     fn unneeded(&self) -> u64 {
+        let room = self.context.log_room.get();
         let Some(leader_state) = &self.leader_state else {
-            return self.unneeded_by(self.retention.held_by_all, 0);
+            return match room {
+                LogRoom::Ample => self.unneeded_by(self.retention.held_by_all, 0),
+                LogRoom::Short | LogRoom::Exhausted => u64::MAX,
+            };
         };
-        let followers = leader_state.followers.iter();
+        let followers = (leader_state.followers.iter())
+            .filter(|(_, follower)| room == LogRoom::Ample || !follower.is_silent());
         let unneeded = followers.map(|(&peer, follower)| match &follower.shipment {
             Some(shipment) => shipment.position.index,
             None => self.unneeded_by(self.progress(peer).matched, follower.grace_bytes),
         });
-        unneeded.min().unwrap_or(u64::MAX)
+        let unneeded = unneeded.min().unwrap_or(u64::MAX);
+        match room {
+            LogRoom::Ample | LogRoom::Short => unneeded,
+            // A follower that is only moments behind must not need a snapshot on so full a disk.
+            LogRoom::Exhausted => {
+                unneeded.max(self.log().start_of_tail(self.context.settings.cache_bytes))
+            }
+        }
     }
 
     /// The same for a member that is known to have the log up to `matched`.

@@ -6,7 +6,7 @@ use base::probe;
 
 use crate::{demotions, disks, five, moves, restarts, snapshots};
 
-const CATCHERS: [(&str, fn()); 31] = [
+const CATCHERS: [(&str, fn()); 32] = [
     (
         "time-a-silence-by-each-leader",
         demotions::a_dead_voter_is_demoted_in_six_seconds_whenever_the_lead_changes_hands,
@@ -66,6 +66,10 @@ const CATCHERS: [(&str, fn()); 31] = [
     (
         "go-by-the-highest-configuration",
         moves::a_configuration_that_lost_to_a_rival_holds_up_no_restart_of_everything,
+    ),
+    (
+        "keep-a-log-that-fills-the-disk",
+        snapshots::the_tail_for_a_follower_that_is_away_gives_way_when_the_disk_fills,
     ),
     (
         "join-two-shipments",

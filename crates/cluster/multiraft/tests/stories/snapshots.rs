@@ -53,6 +53,61 @@ fn a_long_log_is_kept_for_a_follower_that_is_away_but_only_while_it_fits_the_roo
     });
 }
 
+/// Settings under which only a want of room would cut the entries that a follower lacks.
+fn with_a_long_tail() -> Settings {
+    Settings {
+        log_tail_bytes: 1 << 20,
+        ..tiny()
+    }
+}
+
+/// Leaves A and B so much free space, and has their logs count against it.
+fn leave_free(cluster: &Cluster, free_bytes: u64) {
+    for drive in [A, B].map(|it| cluster.machines[it].drive()) {
+        drive.measure_log(100);
+        drive.fill_up_to(free_bytes);
+    }
+}
+
+#[test]
+pub fn the_tail_for_a_follower_that_is_away_gives_way_when_the_disk_fills() {
+    // The first is too little to spare, and the second too little to copy the log.
+    for free_bytes in [|log_bytes| log_bytes * 3 / 2, |_| 0_u64] {
+        tell(&with_a_long_tail(), async |cluster| {
+            leave_free(cluster, 1 << 30);
+            cluster.isolate(C);
+            cluster.commit_among(&[A], 200).await;
+            cluster.sim.sleep(A_LONG_TIME).await;
+            assert!(cluster.log_length(A) >= 200 && cluster.log_length(B) >= 200);
+
+            let log_bytes = cluster.machines[A].drive().logged_bytes();
+            leave_free(cluster, free_bytes(log_bytes as u64));
+            cluster.sim.sleep(A_LONG_TIME).await;
+            assert!(cluster.log_length(A) < 50 && cluster.log_length(B) < 50);
+            cluster.settle().await;
+            assert_eq!(cluster.window(C, 0).borrow().loads, 2);
+        });
+    }
+}
+
+/// The leader's disk fills at each point of a snapshot in turn, while commits go on.
+#[test]
+fn a_follower_catches_up_though_a_full_disk_cuts_the_entries_after_its_snapshot() {
+    for commits_before in [0, 5, 20, 60] {
+        let settings = Settings {
+            copy_bytes_per_second: 20_000,
+            ..tiny()
+        };
+        tell(&settings, async |cluster| {
+            c_falls_behind_the_log(cluster).await;
+            cluster.commit_among(&[A], commits_before).await;
+            leave_free(cluster, 0);
+            cluster.commit_among(&[A], 200).await;
+            cluster.settle().await;
+        });
+    }
+}
+
 #[test]
 fn a_follower_within_the_tail_catches_up_from_the_log() {
     let settings = Settings {

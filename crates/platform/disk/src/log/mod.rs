@@ -21,12 +21,13 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::{fs, io};
 
 use base::{GroupId, LocalFuture};
 use raft_engine::{Config, ReadableSize, RecoveryMode};
-use storage::{DiskError, Durability, Entry, Log, LogChange, Recovered};
+use storage::{DiskError, Durability, Entry, Log, LogChange, LogSize, Recovered};
 
 use self::files::Files;
 use self::seal::Sealer;
@@ -40,6 +41,8 @@ pub type Barrier = Box<dyn Fn() -> Result<(), DiskError> + Send>;
 type Engine = raft_engine::Engine<Files>;
 
 const LOGS_IN_THE_ROOM: u64 = 8;
+/// A log that is cut promptly still passes its bound by up to this many files, while a purge is due or under way.
+const FILES_OF_SLACK: u64 = 4;
 
 #[derive(Clone, Copy)]
 pub struct Sizes {
@@ -69,15 +72,16 @@ impl Sizes {
     }
 }
 
+fn free_bytes(folder: &Path) -> io::Result<u64> {
+    let disk = rustix::fs::statvfs(folder)?;
+    Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
 /// What is free on the disk of the node's `folder`, and what the log at `path` already takes.
 pub fn room_bytes(folder: &Path, path: &Path) -> io::Result<u64> {
-    let disk = rustix::fs::statvfs(folder)?;
     let files = fs::read_dir(path).into_iter().flatten();
     let sizes = files.filter_map(|file| Some(file.ok()?.metadata().ok()?.len()));
-    Ok(sizes.fold(
-        disk.f_bavail.saturating_mul(disk.f_frsize),
-        u64::saturating_add,
-    ))
+    Ok(sizes.fold(free_bytes(folder)?, u64::saturating_add))
 }
 
 #[derive(Clone)]
@@ -91,10 +95,13 @@ struct Shared {
     path: PathBuf,
     engine: Engine,
     files: Arc<Files>,
+    sizes: Sizes,
     /// Held throughout each purge.
     purging: Mutex<()>,
     /// Set from when a purge is asked for until it has succeeded.
     is_purge_pending: AtomicBool,
+    /// Set by [`Log::purge`], until the writer begins one.
+    is_purge_wanted: AtomicBool,
 }
 
 impl Shared {
@@ -128,10 +135,12 @@ impl SharedLog {
             path: path.to_owned(),
             engine: engine.map_err(|error| failure(path, error))?,
             files,
+            sizes,
             purging: Mutex::default(),
             is_purge_pending: AtomicBool::default(),
+            is_purge_wanted: AtomicBool::default(),
         });
-        let writer = Writer::new(shared.clone(), sealer, sizes)?;
+        let writer = Writer::new(shared.clone(), sealer)?;
         sync_all(path).map_err(|error| shared.failure(error))?;
         let writer = Worker::start("log", writer).map_err(|error| shared.failure(error))?;
         Ok(Self {
@@ -205,5 +214,19 @@ impl Log for SharedLog {
             changes,
             durability,
         })
+    }
+
+    fn size(&self) -> LogSize {
+        let sizes = self.shared.sizes;
+        LogSize {
+            bytes: self.shared.engine.get_used_size() as u64,
+            usual_bytes: sizes.purge_above_bytes + FILES_OF_SLACK * sizes.file_bytes,
+        }
+    }
+
+    fn purge(&self) {
+        self.shared.is_purge_wanted.store(true, SeqCst);
+        // This wakes the writer. If it fails, so does the next write.
+        drop(self.write(Vec::new(), Durability::Buffered));
     }
 }

@@ -17,7 +17,8 @@ use super::Shared;
 use crate::worker::{Work, Worker};
 
 /// The engine copies a long log forward only once ten passes have found it in the way. It counts those in
-/// memory, so a boot's first purge makes them all. A node that kept restarting would otherwise free nothing.
+/// memory, so a boot's first purge makes them all, if the disk has room for the copy. A node that kept restarting
+/// would otherwise free nothing.
 const PASSES_TO_COPY: usize = 11;
 
 pub struct Purger {
@@ -61,8 +62,13 @@ impl Work for Purge {
         let Self { shared, passes } = self;
         requests.for_each(drop);
         let _only_this = shared.exclude_purge();
-        let mut passes =
-            (0..std::mem::replace(passes, 1)).map(|_| shared.engine.purge_expired_files());
+        let log_bytes = shared.engine.get_used_size() as u64;
+        let has_room = || super::free_bytes(&shared.path).is_ok_and(|it| it > log_bytes);
+        let count = match *passes > 1 && has_room() {
+            true => std::mem::replace(passes, 1),
+            false => 1,
+        };
+        let mut passes = (0..count).map(|_| shared.engine.purge_expired_files());
         let last = passes.find(|it| !it.as_ref().is_ok_and(|in_the_way| !in_the_way.is_empty()));
         match last.transpose() {
             Ok(_) => shared.is_purge_pending.store(false, SeqCst),

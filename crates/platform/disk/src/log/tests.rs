@@ -114,6 +114,36 @@ fn a_log_that_is_cut_stays_small() {
     }
 }
 
+/// A full cluster takes no writes, so no purge would fall due.
+#[test]
+fn a_long_tail_counts_in_the_size_until_it_is_cut_and_a_purge_is_asked_for() {
+    let folder = TempDir::new().unwrap();
+    let log = open(&folder).unwrap();
+    let wait_for_the_purge = || {
+        // The writer begins a purge after one write and before the next.
+        (0..2).for_each(|_| log.barrier()().unwrap());
+        while log.shared.is_purge_pending.load(SeqCst) {
+            log.shared.files.check().unwrap();
+            std::thread::yield_now();
+        }
+    };
+    // Each fills a file, and those are too few for the engine to copy them forward.
+    for first in (1..320).step_by(40) {
+        let lot = entries(first..first + 40, 1);
+        write(&log, GROUP, LogChange::Append(lot)).unwrap();
+        wait_for_the_purge();
+    }
+    write(&log, GROUP, LogChange::CutBefore(320)).unwrap();
+    wait_for_the_purge();
+    assert!(log.size().bytes > log.size().usual_bytes);
+
+    log.purge();
+    wait_for_the_purge();
+    let size = log.size();
+    assert!(size.bytes <= size.usual_bytes, "{size:?}");
+    assert_eq!(read_all(&log, GROUP).unwrap(), entries(320..321, 1));
+}
+
 #[test]
 fn writes_and_reads_do_not_wait_for_a_purge() {
     let folder = TempDir::new().unwrap();

@@ -1,16 +1,17 @@
 //! The log's one writer. Whatever queued up during the last fsync shares the next.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use base::GroupId;
 use raft_engine::LogBatch;
 use storage::{DiskError, Durability, LogChange};
 
+use super::Shared;
 use super::gauge::{self, Gauge};
 use super::layout::{self, Encoder};
 use super::purger::Purger;
 use super::seal::Sealer;
-use super::{Shared, Sizes};
 use crate::worker::Work;
 
 /// A batch takes no further writes past this size. Reading any entry reads its whole batch.
@@ -28,12 +29,11 @@ pub struct Writer {
     gauge: Gauge,
     batch: LogBatch,
     purger: Purger,
-    file_bytes: u64,
     bytes_until_purge: u64,
 }
 
 impl Writer {
-    pub fn new(shared: Arc<Shared>, sealer: Sealer, sizes: Sizes) -> Result<Self, DiskError> {
+    pub fn new(shared: Arc<Shared>, sealer: Sealer) -> Result<Self, DiskError> {
         let mut batch = LogBatch::default();
         let is_cut_short = gauge::is_cut_short(&shared.path, &sealer);
         if is_cut_short.map_err(|error| shared.failure(error))? {
@@ -47,7 +47,6 @@ impl Writer {
             shared,
             sealer,
             batch,
-            file_bytes: sizes.file_bytes,
             bytes_until_purge: 0,
         };
         writer.commit(Durability::Synced)?;
@@ -100,13 +99,17 @@ impl Work for Writer {
         self.commit(durability)
     }
 
-    /// Frees old files, once for each file's worth of writes.
+    /// Frees old files, once for each file's worth of writes, and whenever it is asked to.
     fn tidy(&mut self) -> Result<(), DiskError> {
-        if self.bytes_until_purge > 0 || self.purger.is_busy() {
+        if self.purger.is_busy() {
+            return Ok(());
+        }
+        let is_wanted = self.shared.is_purge_wanted.swap(false, SeqCst);
+        if self.bytes_until_purge > 0 && !is_wanted {
             return Ok(());
         }
         self.commit(Durability::Synced)?;
-        self.bytes_until_purge = self.file_bytes;
+        self.bytes_until_purge = self.shared.sizes.file_bytes;
         self.purger.begin();
         Ok(())
     }

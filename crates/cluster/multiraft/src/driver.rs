@@ -157,6 +157,7 @@ impl Driver {
         if events.ticked {
             self.context.ticks.update(|it| it.wrapping_add(1));
             self.context.stalls.tick(self.context.host.now());
+            self.context.commons.throttle.tick(self.context.host.now());
             self.check_log_room();
             for (&id, group) in groups.iter_mut() {
                 group.tick();

@@ -60,6 +60,11 @@ impl Backlog {
         self.groups.lock().entry(group).or_insert_with(new).clone()
     }
 
+    pub fn is_taking_a_snapshot(&self) -> bool {
+        let groups = Vec::from_iter(self.groups.lock().values().cloned());
+        (groups.iter()).any(|it| it.lock().stacks[Space::Latest as usize].is_filling_in_order())
+    }
+
     /// Taken before any group's lock.
     pub fn hold_off_flushes(&self) -> RwLockReadGuard<'_, ()> {
         self.cut.read()

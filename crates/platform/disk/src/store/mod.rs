@@ -23,6 +23,7 @@ mod frozen;
 mod intake;
 mod key;
 mod layout;
+mod loan;
 pub mod medium;
 mod merge;
 mod options;
@@ -76,7 +77,7 @@ struct Shared {
     folder: StoreFolder,
     merger: Worker<(SharedRecent, Space)>,
     flusher: Worker<()>,
-    _patrols: [Patrol; 3],
+    _patrols: [Patrol; 4],
     /// Kept, so that each read need not allocate its own.
     read_options: ReadOptions,
 }
@@ -89,7 +90,7 @@ impl RocksStore {
         let (database, flush_bytes) =
             (Arc::new(Database::open(path, &tuning)?), tuning.flush_bytes);
         let (usual, is_tight) = (Limits::usual(tuning.first_level_bytes()), tuning.is_tight);
-        let intake = Intake::open(path, database.clone(), tuning)?;
+        let intake = Intake::open(path, database.clone(), tuning.clone())?;
         let backlog = Arc::new(Backlog::new(flush_bytes, intake.manifest.groups.clone()));
         let folder = StoreFolder {
             database: database.clone(),
@@ -114,11 +115,16 @@ impl RocksStore {
         let sizer = Patrol::start("compaction-room", move |pause| {
             compaction_room::go_round(&sized, [usual, limits], pause)
         });
+        let lent_to = backlog.clone();
+        let lender = Patrol::start("loan", move |pause| {
+            loan::go_round(&lent_to, &tuning, pause)
+        });
         Ok(Self::new(Arc::new(Shared {
             _patrols: [
                 sifter.map_err(failed)?,
                 scrubber.map_err(failed)?,
                 sizer.map_err(failed)?,
+                lender.map_err(failed)?,
             ],
             merger: Worker::start("merge", Merger(backlog.clone())).map_err(failed)?,
             flusher: Worker::start("flush", Flusher(backlog.clone(), intake, log))
@@ -164,6 +170,7 @@ impl RocksStore {
             segments: segments.clone(),
         };
         for &space in spaces {
+            stacks[space as usize].note_scan();
             self.seal(&recent, &mut stacks[space as usize]);
             layers.runs[space as usize] = stacks[space as usize].seal().to_vec();
         }

@@ -48,8 +48,10 @@ const SYNC_STEP_BYTES: u64 = 1 << 20;
 /// RocksDB writes a warning to its own log for each file that it takes in.
 const MAX_INFO_LOG_BYTES: usize = 8 << 20;
 
+#[derive(Clone)]
 pub struct Tuning {
     cache: Cache,
+    cache_bytes: usize,
     /// How much gathers in runs before it is flushed.
     pub flush_bytes: usize,
     pub min_segment_bytes: usize,
@@ -72,9 +74,10 @@ fn concurrent_compactions(processors: usize, disk_bytes: u64) -> usize {
 impl Tuning {
     pub fn new(memory_bytes: usize) -> Self {
         let flush_bytes = (memory_bytes / 6).min(MAX_FLUSH_BYTES);
-        let any_block_size = 0;
+        let (cache_bytes, any_block_size) = (memory_bytes - 2 * flush_bytes, 0);
         Self {
-            cache: Cache::new_hyper_clock_cache(memory_bytes - 2 * flush_bytes, any_block_size),
+            cache: Cache::new_hyper_clock_cache(cache_bytes, any_block_size),
+            cache_bytes,
             flush_bytes,
             min_segment_bytes: MIN_SEGMENT_BYTES.min(flush_bytes / 128),
             concurrent_compactions: *CONCURRENT_COMPACTIONS.start(),
@@ -94,6 +97,12 @@ impl Tuning {
         let processors = thread::available_parallelism().map_or(1, usize::from);
         self.concurrent_compactions = concurrent_compactions(processors, disk_bytes);
         self
+    }
+
+    /// How much larger flushes can be, in memory that the cache is not using. Two are in memory at once.
+    pub fn spare_flush_bytes(&self) -> usize {
+        let unused_bytes = self.cache_bytes.saturating_sub(self.cache.get_usage());
+        (unused_bytes / 2).min(MAX_FLUSH_BYTES - self.flush_bytes)
     }
 
     /// While the disk has plenty of room.

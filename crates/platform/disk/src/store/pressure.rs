@@ -20,7 +20,7 @@ const FLUSHES_TO_BLOCK: usize = 3;
 const WIDE_FLUSHES: usize = 2;
 
 pub struct Pressure {
-    /// A flush is due at this size, at the latest.
+    /// A flush is due at this size at the latest, but for any [loan](Self::set_loan).
     flush_bytes: usize,
     state: Mutex<State>,
     flush_ended: Condvar,
@@ -32,6 +32,8 @@ struct State {
     recent: Size,
     flushing: Option<Size>,
     is_flush_asked: bool,
+    /// How much larger than usual a flush may be.
+    loan_bytes: usize,
     /// How much sooner the next flush is due. Nodes fill at one rate, and all those on a machine
     /// would otherwise flush together.
     early_bytes: usize,
@@ -71,13 +73,23 @@ impl Pressure {
         }
     }
 
+    /// Lets each flush take this much more than usual.
+    pub fn set_loan(&self, bytes: usize) {
+        self.state.lock().loan_bytes = bytes;
+    }
+
+    fn flush_bytes(&self, state: &State) -> usize {
+        self.flush_bytes + state.loan_bytes
+    }
+
     /// Says whether the caller must now ask for a flush.
     #[must_use]
     pub fn note_write(&self, added: Size) -> bool {
         let mut state = self.state.lock();
         state.recent = state.recent.plus(added);
         self.time_stall(&mut state);
-        let room = (self.flush_bytes - state.early_bytes).saturating_sub(state.retired_bytes / 2);
+        let room =
+            (self.flush_bytes(&state) - state.early_bytes).saturating_sub(state.retired_bytes / 2);
         let is_due = state.recent.bytes >= room.max(self.flush_bytes / MAX_HASTE);
         is_due && !mem::replace(&mut state.is_flush_asked, true)
     }
@@ -147,7 +159,8 @@ impl Pressure {
 
     /// Whether it is less than halfway from one flush's worth to a pause.
     pub fn has_room_to_spare(&self) -> bool {
-        self.state.lock().awaited().bytes <= (1 + FLUSHES_TO_PAUSE) * self.flush_bytes / 2
+        let state = self.state.lock();
+        state.awaited().bytes <= (1 + FLUSHES_TO_PAUSE) * self.flush_bytes(&state) / 2
     }
 
     /// Blocks while the flushes are too far behind. Fails if one ever has.
@@ -160,7 +173,7 @@ impl Pressure {
     /// Whether more than `flushes` would take is awaited.
     fn is_behind(&self, state: &State, flushes: usize) -> bool {
         let Size { bytes, wide_bytes } = state.awaited();
-        bytes - wide_bytes.min(WIDE_FLUSHES * self.flush_bytes) > flushes * self.flush_bytes
+        bytes - wide_bytes.min(WIDE_FLUSHES * self.flush_bytes) > flushes * self.flush_bytes(state)
     }
 }
 

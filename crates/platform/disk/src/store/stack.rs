@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::{iter, mem};
 
-use storage::{Change, Space};
+use storage::{Change, Space, compare};
 
 use super::run::{self, Run, Update};
 
@@ -28,6 +28,9 @@ pub struct Stack {
     /// How many of the oldest are being flushed.
     flushing: usize,
     is_merge_asked: bool,
+    /// The last key, for as long as all since a clearing have come in order and none has been read. A snapshot's
+    /// do, and merging or indexing its runs would gain nothing. See journal/refills.md.
+    last_in_order: Option<Vec<u8>>,
 }
 
 impl Stack {
@@ -38,18 +41,35 @@ impl Stack {
             sealed: Vec::new(),
             flushing: 0,
             is_merge_asked: false,
+            last_in_order: None,
         }
     }
 
     #[inline]
     pub fn apply(&mut self, change: Change<'_>) {
         match Update::of(change) {
-            Some(update) => self.filling.set(update),
+            Some(update) => {
+                self.filling.set(update);
+                (self.last_in_order).take_if(|last| compare(update.key, last).is_le());
+                if let Some(last) = &mut self.last_in_order {
+                    update.key.clone_into(last);
+                }
+            }
             None => {
                 self.seal();
-                self.filling.clears = true;
+                (self.filling.clears, self.last_in_order) = (true, Some(Vec::new()));
             }
         }
+    }
+
+    /// Whether it seems to be taking in a snapshot.
+    pub fn is_filling_in_order(&self) -> bool {
+        self.last_in_order.as_ref().is_some_and(|it| !it.is_empty())
+    }
+
+    /// Someone is about to read the sealed runs in order.
+    pub fn note_scan(&mut self) {
+        self.last_in_order = None;
     }
 
     pub fn filling(&self) -> &Run {
@@ -82,6 +102,7 @@ impl Stack {
     /// Returns every run, oldest first.
     pub fn seal(&mut self) -> &[Arc<Run>] {
         if !self.filling.is_empty() {
+            self.last_in_order.take_if(|_| self.filling.is_indexed());
             // Whoever reads in order seals a run before it is full.
             let is_full = self.is_full();
             self.full_bytes = match is_full && !self.filling.is_indexed() {
@@ -110,6 +131,9 @@ impl Stack {
 
     /// The place of the oldest run that is due to be merged with all the newer ones.
     fn due_merge(&self) -> Option<usize> {
+        if self.last_in_order.is_some() {
+            return None;
+        }
         let (mut newer_bytes, mut due) = (0, None);
         for place in (self.flushing..self.sealed.len()).rev() {
             let bytes = self.sealed[place].size_bytes().max(1);
@@ -158,6 +182,38 @@ mod tests {
             stack.apply(Change::Put { key, value });
         }
         stack.seal().last().unwrap().size_bytes() / FULL_RUN_BYTES
+    }
+
+    /// A stack that has been cleared, and then given forty runs of keys in order.
+    fn receiving_a_snapshot() -> Stack {
+        let (mut stack, mut keys) = (Stack::new(Space::Latest), (1_u32..).map(u32::to_be_bytes));
+        stack.apply(Change::Clear);
+        while stack.sealed.len() < 40 {
+            let (key, value) = (&keys.next().unwrap()[..], &[2; 10_000][..]);
+            stack.apply(Change::Put { key, value });
+            if stack.is_full() {
+                stack.seal();
+            }
+        }
+        stack
+    }
+
+    #[test]
+    fn a_snapshots_runs_are_not_merged_until_it_is_read_or_a_key_comes_out_of_order() {
+        let write = |stack: &mut Stack, key: &[u8]| stack.apply(Change::Delete { key });
+        let is_merged_after = |act: &dyn Fn(&mut Stack)| {
+            let mut stack = receiving_a_snapshot();
+            act(&mut stack);
+            write(&mut stack, &[255; 4]);
+            stack.seal();
+            stack.ask_for_merge()
+        };
+        assert!(!is_merged_after(&|_| {}));
+        assert!(is_merged_after(&|stack| write(stack, &[0; 4])));
+        assert!(is_merged_after(&|stack| assert!(
+            stack.find(&[0, 0, 0, 1]).is_some()
+        )));
+        assert!(is_merged_after(&Stack::note_scan));
     }
 
     #[test]

@@ -87,7 +87,7 @@ mod tests {
     fn loaded_store(folder: &tempfile::TempDir) -> RocksStore {
         let mut store = RocksStore::open(folder.path(), 512 << 20, Box::new(|| Ok(()))).unwrap();
         let shared = Arc::get_mut(&mut store.shared).unwrap();
-        shared._patrols = [(); 3].map(|()| Patrol::start("idle", |_| {}).unwrap());
+        shared._patrols = [(); 4].map(|()| Patrol::start("idle", |_| {}).unwrap());
         for group in GROUPS {
             let mut batch = Batch::default();
             (0..ROWS).for_each(|row| {

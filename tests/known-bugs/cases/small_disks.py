@@ -66,8 +66,9 @@ def keeping_free(folders: list[Path], floor_mib: int) -> Iterator[None]:
 
 
 def once_there_is_room(session: Session, statement: str) -> None:
+    """Runs the statement again while the disks are full, or if it outlasts the longest snapshot."""
     deadline = time.monotonic() + 30
-    while (error := session.error(statement)) == "53100" and time.monotonic() < deadline:
+    while (error := session.error(statement)) in ("53100", "72000", "40001") and time.monotonic() < deadline:
         time.sleep(0.2)
     expect(not error, f"{statement} got {error}")
 
@@ -75,7 +76,8 @@ def once_there_is_room(session: Session, statement: str) -> None:
 @case("promise", control=False, coordinators=1, seconds=300)
 def the_log_for_an_absent_replica_leaves_a_small_disk_its_room(db: Cluster) -> None:
     """A table of 20 MB is rewritten until more has been logged than a disk holds."""
-    os.environ["LEDGERLINE_RETENTION"] = "2s"
+    # Old versions are otherwise kept for the absent replica too, and would take the room.
+    os.environ.update(LEDGERLINE_RETENTION="2s", LEDGERLINE_LONGEST_SNAPSHOT="5s")
     folders, session = move_to_small_disks(db), db.session()
     session("CREATE TABLE t (id int PRIMARY KEY, n int, note text)",
             "INSERT INTO t SELECT g, 0, repeat(md5(g::text), 625) FROM generate_series(1, 1000) g")

@@ -64,4 +64,7 @@ In one more such run of the build before, a coordinator's crash or freeze left t
 In that run a second data node froze 9 s after the first, and **commits stopped for 1,032 to 1,199 ms**, where a second is promised once machines have stalled.
 Followers that have seen a stall do not act on a probe, and so waited for their election timeouts. Those grow with rank, and the frozen leader has the first rank. So the best follower stood after 900 to 1,100 ms. No story had timed this.
 
-Followers that have probed their leader now all stand at the least timeout, after 800 to 900 ms, and settle who wins as they do after a crash. That was not run again on real processes.
+Followers that have probed their leader now all stand at the least timeout, after 800 to 900 ms, and settle who wins as they do after a crash.
+
+A last run had both changes, in a debug build at a load of 90. Freezes within 10 s of another took 576 to 810 ms. Through two coordinators the first freeze took 641 and 711 ms, and a data node's crash 157 to 318.
+**Through the third they took 1,012, and 431 and 760, which are misses.** That coordinator needed 37 to 157 ms for a bare timestamp, before the faults too, and was the slowest in most runs. Why was not traced. No run was on a quiet machine.

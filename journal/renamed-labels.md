@@ -25,3 +25,6 @@ Since that run, a scan that does not read the column skips the work. That was no
 
 **A wrong guess.** A running statement seemed safe, since its old plan writes the old name, which is what an index keeps. But a function that renames the label can hand its caller the new name, which tore the index in a trial.
 The same statement [lost its row](bugs/write-lost-under-its-own-rename.md) before this change. Both are now refused.
+
+A second guess was wrong in the same way. A rename beside a pending deferred trigger or check had been refused only because the table got new storage. Without that, the trigger wrote the old name into a unique key, which admitted a duplicate.
+A model that wrote none of this found that before the release. It is refused again.

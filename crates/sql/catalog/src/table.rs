@@ -217,6 +217,11 @@ impl Table {
             .renaming(self.renamed_labels.clone());
     }
 
+    /// Whether a row that was read from `earlier` is still one of its own, with the same names for its labels.
+    pub fn reads_rows_as(&self, earlier: &Self) -> bool {
+        self.id == earlier.id && self.renamed_labels == earlier.renamed_labels
+    }
+
     /// Whether a write that was planned for this version of it may commit.
     pub fn admits(&self, planned: Version) -> bool {
         self.oldest_writer <= planned

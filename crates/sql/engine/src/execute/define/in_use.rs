@@ -37,9 +37,7 @@ pub fn refuse_if_under_a_cursor(
 /// A change to a type or a function can do that, without naming the table.
 fn is_stored_otherwise(old: &Table, new: &Table) -> bool {
     let is_rebuilt = |index: &Index| new.index(index.oid).is_some_and(|it| it.id != index.id);
-    new.id != old.id
-        || new.renamed_labels != old.renamed_labels
-        || old.indexes.iter().any(is_rebuilt)
+    !new.reads_rows_as(old) || old.indexes.iter().any(is_rebuilt)
 }
 
 /// A new name, a comment, a grant or a lock does not, nor does becoming another table's parent.

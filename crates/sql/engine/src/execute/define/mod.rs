@@ -278,14 +278,14 @@ fn refuse_if_checks_are_pending(
         .filter_map(|oid| before.table(*oid))
     {
         let is_kept = |new: &Rc<Table>| {
-            new.id == old.id && new.foreign_keys().count() >= old.foreign_keys().count()
+            new.reads_rows_as(old) && new.foreign_keys().count() >= old.foreign_keys().count()
         };
         let (new, deferred) = (
             alteration.catalog.table(old.oid),
             session_state.deferred.borrow(),
         );
         let has_same_rows = |new: &Rc<Table>| {
-            new.id == old.id
+            new.reads_rows_as(old)
                 && new
                     .columns
                     .iter()

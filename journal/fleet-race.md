@@ -127,3 +127,32 @@ Written before any machine was borrowed.
 1. With 8 coordinators, what do `idempotent`, `ledger-cached` and `ledger` do for five minutes each at 150,000 a second?
 2. Does a feed now keep up with the fleet, through the loss of a coordinator, the primary, a data node and a zone, and is its copy right?
 3. Do 256 data machines carry a million `idempotent` transfers a second, and what is the ceiling of `ledger-cached`? One machine cannot hold that many nodes under load.
+
+### The answers
+
+[Performance](../docs/performance.md#many-machines) has the rows. The 64 machines ran `ef8fea15`, and the 256 ran the code of `d7385e09`. Its two closed loops on 64 are those of the table above.
+
+**1. `idempotent` holds the rate, at a p99 of 191 ms, and the ledger styles do not.** The median second's p99 was 76 ms, and four load machines had 59 to 72. Three had 360 to 389, and set the whole. A bare round trip's p99 was 29 ms.
+
+`ledger-cached` fell behind at every load machine: 136,800 a second, and 109,942 in a second run when the ledger had 175 million postings. Coordinators were 44% idle and data nodes a third, so no machine was full.
+A load machine has 1,536 connections, so 18,750 a second needs a mean under 82 ms. What made the mean longer was not traced. It had held the rate for 40 s on the set before.
+
+A mistake in the schedule spoiled two runs. Three coordinators were still down when their load machines began, so the first `idempotent` run offered 93,750 a second (a p99 of 358 ms), and was made again.
+Those three machines then ran `ledger` twice at once, so about 206,000 a second were offered, and 127,000 carried. `ledger` has no valid run of five minutes.
+
+**2. The feed keeps up**, on 0.53 of a core, and never reconnected. Its 17,955,134 transactions made a copy that agreed with the books, and the backup was sound. The faults were kills of processes, and not of machines.
+
+At the end all 40 million accounts agreed with the ledger, which held exactly the 214,841,822 postings that had been acknowledged.
+
+**3. No: 256 machines carried 342,492 a second, where a trial build before 0.4.0 had carried 837,853 on others.** Nothing committed for 3 s as the first run began, and the longest transfer took 47 s.
+
+| seen | figure |
+|---|---|
+| a bare round trip from a coordinator | 23 ms, and 67 at p99, against 5 to 12 and 17 to 65 on 64 machines |
+| lost to the host, at the median and the worst machine | coordinators 17 and 51%; data nodes 13 and 61% |
+| idle, at the median machine | coordinators 52%; data nodes 37% |
+| an oracle's serving thread, polling included | 94% of a core |
+| from the load's end to the last run's | 11,913 detours by coordinators; 145 verdicts that a node was slow; 343 changes of a shard's leader; 12 splits; 4 changes of primary |
+
+So the machines were mostly waiting, on a network that is known to delay packets by seconds when over 256 machines start sending at once. But the detours and handovers that this set off may have made it worse, and the primary's one thread may be a limit.
+The run cannot tell those apart, nor say whether this release scales worse than that build. It was made once, as planned. Eight load machines checked their own records against the books, and found them right.

@@ -155,4 +155,4 @@ At the end all 40 million accounts agreed with the ledger, which held exactly th
 | from the load's end to the last run's | 11,913 detours by coordinators; 145 verdicts that a node was slow; 343 changes of a shard's leader; 12 splits; 4 changes of primary |
 
 So the machines were mostly waiting, on a network that is known to delay packets by seconds when over 256 machines start sending at once. But the detours and handovers that this set off may have made it worse, and the primary's one thread may be a limit.
-The run cannot tell those apart, nor say whether this release scales worse than that build. It was made once, as planned. Eight load machines checked their own records against the books, and found them right.
+The run cannot tell those apart, nor say whether this release scales worse than that build. It was made once, as planned. Nine load machines checked their own records against the books, which held exactly the 15,300,935 postings that had been acknowledged to all 32.

@@ -1,9 +1,90 @@
 # Release 0.5.0: targets, figures and gaps
 
-This is the state on 2027-01-10. The release is not finished: the final proof has not been made, and the fleet's target is far off.
-The first part of this entry is the latest work. [The earlier work](#wrong-answers-and-losses) follows, with its figures as they then stood.
+This is the state on 2027-01-10. Both headline targets are missed. The proof found no loss or wrong answer, but not all of it passed.
+The first part of this entry is the release. [The work before it](#the-figures-of-24dcad61) follows, newest first, with its figures and open faults as they then stood.
 
-## The latest figures
+## The release's figures
+
+`c7334814`, `d7385e09` and PostgreSQL 15 with two standbys ran in turn on an idle machine of 32 cores, three times. Every run of transfers was right. [Performance](../docs/performance.md) has the ranges and methods.
+Only documents have changed since `d7385e09`. No third commit was timed as a baseline.
+
+| load, and connections | a second; p99 ms | 0.4.1 | times PostgreSQL | target | verdict |
+|---|---|---|---|---|---|
+| **`idempotent`, 2,048** | **140,209; 35** | 114,489; 35 | **5.0** | 7; the goal is 10 | **missed**: [why the rate stops](why-the-rate-stops.md) |
+| `wallet`, 1,024 | 65,864; 38 | | 5.6 | 6 | **missed** |
+| `interactive`, 64; 256 | 18,939; 33,477 | 8,987; 19,754 | 1.04; 1.57 | 1.1; 2 | **missed** |
+| `orm`, 64; 256 | 13,689; 21,490 | | 0.94; 1.33 | 1; 1.8 | **missed** |
+| a point read, 256 | 222,220 | | 1.36 | 1.5 | **missed** |
+| sysbench, 64 | 2,933 | | 0.36 | 0.6 | **missed**: [96 hops](sysbench-and-tpcc.md) |
+| TPC-C, 64 | 2,219 | | PostgreSQL's run met the script's limit of 120 s, all three times | 1 | not compared |
+
+The transfers' rates are within 7% of those of `24dcad61`, below, so the last changes did not move them. The ratios fell because PostgreSQL was faster on this machine. Nothing was timed with 1 ms between nodes.
+
+| target | figure | verdict |
+|---|---|---|
+| The fleet: `idempotent` at 150,000 a second and a p99 of 50 ms, for five minutes | all carried, at 191 ms; at 131 with 16 smaller coordinators. A bare round trip's p99 was 20 to 29 ms: [the runs](fleet-race.md#the-questions-for-the-release) | **missed** |
+| `ledger-cached` and `ledger` likewise | 136,800 and 109,942, with growing backlogs, not traced. `ledger` has no valid run of five minutes | **missed** |
+| A zone down: 100 ms, and the backlog gone in 5 s | all carried; 6 s, and then 54 to 121 ms in each second, with pooled clients | narrowly **missed** |
+| `interactive` on the fleet | 37,091 a second, at a p99 of 385 ms | published |
+| A million a second on 256 machines | 342,492, with stalls of seconds that are not traced | **missed** |
+| A feed keeps up with the fleet; costs 5%; lags under 500 ms | it did, through four faults; 14 to 22%; 305 ms on one machine and 659 on the fleet: [feed-catch-up](feed-catch-up.md) | met; **missed**; in part |
+| Across regions: a median of 20 ms, and 70% of the rate | `idempotent` 13 ms and 62 to 83%; `wallet` 24 ms and 84%; `wallet-fee` 49 to 57%. The runs were of 2 s, on a busy machine, which flatters the shares: [regions](regions.md) | in part |
+| After 45 minutes, a p99 within 1.25 times; 3.5 KB written | compilers shared the disk, so the latencies show nothing; 4.7 KB: [a-long-run](a-long-run.md) | not shown; **missed** |
+| The audit's scan three times as fast | 3.1 times on 29 cores, and 1.2 on 6 | in part |
+| A refill at 200 MiB/s; a log that follows the disk's room | 82 to 137 MB/s on a busy disk, and 221 in memory; [built](log-follows-the-room.md) | **missed**; met |
+| An index build resumes; renaming a label touches no row | built, and timed only in the simulator; 3,868 ms to 16, [with exceptions](renamed-labels.md) | met; in part |
+| Dropping a partition of 100 million rows | no new figure | not shown |
+| No import cycle in `coordinator` | 27 modules to 2, which own each other's data | in part |
+| Real applications | foreign keys to a partitioned table were added. Row security, ranges, `EXCLUDE`, deferrable unique keys, locales and the drivers' own suites were not begun | **missed** |
+
+An idle node takes 46 to 54 MiB, where an earlier release took 23. That is not traced.
+
+### Wrong answers and losses that were fixed
+
+| what | since | found by |
+|---|---|---|
+| **A transaction could commit in part** if two of a shard's nodes came back with empty or old disks as it committed: [lost-promises](lost-promises.md). It remains until an upgrade is finalized | 0.4.1 has the same rule | the one seed that had left an index torn |
+| A write stored nothing if its function renamed a label of an enum in its table | before this work | work on renames |
+| A `FOR` loop's query ran ahead of its body, and a stable function saw a later row's setting. A locking loop did not pass over rows that its body had changed | 0.4.1, at least the first | crossing features beside PostgreSQL |
+| The way back from an import could change the wrong one of two equal rows. It is now refused | this release | moving a ledger in and back |
+| A label's rename beside a deferred trigger let a unique key admit a duplicate | a change of the last day | a model that wrote none of it |
+
+Two promises of time were broken too, and mended: [a crash took up to 413 ms, and a second freeze over a second](leaping-past-a-lease.md).
+
+One silent difference is left alone. PostgreSQL calls the volatile functions on the left of `= ANY (subquery)` once for each row of the subquery if it does not hash it, and Ledgerline calls them once.
+
+### The proof
+
+A model that wrote none of the product widened the check, listed 121 promises, and wrote these steps. The model that led the work, and wrote part of it, started them and read their results. Each ran once.
+`ef8fea15` differs from `d7385e09` in code only by the refusal of that rename.
+
+| step | commit; load | result |
+|---|---|---|
+| the check, 30 minutes, with nothing else running but two replays of seeds | `d7385e09` | 162 faults and 1,629,627 transactions. 47 verdicts held, `available` and `answers` among them. **`deadlocks` missed:** one of 220 lasted 0.412 s. Not traced |
+| the check, 8 minutes, with 64 data nodes and 8 coordinators | `d7385e09`; about 54 | 45 faults; 20 verdicts held. **`available` missed 15 of 264**, by up to 1.23 s after a freeze and 0.64 after a kill. The search of seeds ran beside it, at the lowest priority |
+| 20,000 fresh seeds | `ef8fea15` | **Two failed**, neither for a wrong answer, and neither is traced. 1799587511217568 has a needless `40001`, and 1799587511227186 a lost connection. Twelve rare branches were never reached, one of which the search demands |
+| power cuts: 5 first starts and 20 rounds | `ef8fea15`; 75 | nothing acknowledged was lost |
+| a rolling upgrade from the real 0.4.1, back, and forward again | `ef8fea15`; 70 | passed, with 51 of 51 audits exact |
+| every older format and backup | `d7385e09` | passed |
+| the Debian package and the tarball, installed, running the demo | `ef8fea15` | passed, with the build of `./dev build` and not of `--dist` |
+| the older cases of bugs | `ef8fea15`; 65 | 344 of 349. Two lacked Debezium's jars, and passed with them on `d7385e09`. Two expect a feed to send a rewrite, which was removed on purpose. **One plans too slowly**, as in 0.4.1 |
+| the older cases of defects | `ef8fea15`; 75 | 21 of 22. A counter in a wide row is slow, which is a known issue |
+
+**Not run on these commits:** the check's verdicts for regions, feeds and restores; 0.4.1's own check; five replicas; and a directory that 0.4.1 left in a crash.
+The stories and the checks of compatibility in the gate cover some of those.
+
+Another model crossed the last changes on real processes, with kills and wiped disks, and found the rename above. A third followed the README and three operator's pages in 32 steps. Nothing stopped it, and it filled five gaps.
+It saw three misleading messages, which remain: `recover` estimates too early a moment, `status` calls a stale survivor "the one whole copy", and `init` suggests the default SQL port.
+
+**Tests that were changed.** The excuse for `53000` and the bound on an idle second are as strict as before again, and every simulated recovery is now bounded: [widening-the-check](widening-the-check.md).
+
+- Looser: the upgrade test's `status` looks a second time if it meets a handover.
+- The planted bug `start-without-the-oracles-record` now skips both readings of that record.
+- Nobody else has judged these: a story of a wait that no longer occurs became two others, and a new case of a small disk was changed twice after it failed on a slow machine.
+
+**No model** covers the leap past a lease, the one round trip of a small insert, or transaction ids. Several of the last changes were timed once, on a busy machine, and not three times in turn.
+
+## The figures of `24dcad61`
 
 `c7334814`, `24dcad61` and PostgreSQL 15 with two standbys ran in turn on an idle machine of 32 cores, three times, with default settings. All 93 runs were right. [Performance](../docs/performance.md#transfers-on-one-machine) has the ranges and the method.
 The earlier figures of this entry counted pgbench's logins, so the gain is only what the column for 0.4.1 shows.

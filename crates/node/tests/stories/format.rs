@@ -24,15 +24,16 @@ use storage::{Batch, Disk, Durability, Entry, LogChange, Space};
 
 use crate::cluster::{A_WHILE, Cluster, DATA, ORACLES, everyone};
 
-const PINNED: [&str; 6] = [
+const PINNED: [&str; 7] = [
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format-2.txt"),
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format-4.txt"),
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format-5.txt"),
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format-6.txt"),
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format-7.txt"),
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format-8.txt"),
     LATEST,
 ];
-const LATEST: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format-8.txt");
+const LATEST: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stories/format-9.txt");
 /// The other data nodes refill from the last of these.
 const PINNED_NODES: [&str; 4] = [ORACLES[0], ORACLES[1], ORACLES[2], DATA[0]];
 

@@ -21,6 +21,8 @@ impl ClusterVersion {
     pub const V7: Self = Self(7);
     /// That of release 0.5.0. What it introduced is in docs/internals/formats.md.
     pub const V8: Self = Self(8);
+    /// That of release 0.5.1. What it introduced is in docs/internals/formats.md.
+    pub const V9: Self = Self(9);
 }
 
 /// The cluster versions that one build can serve in.
@@ -31,7 +33,7 @@ pub struct VersionRange {
 }
 
 impl VersionRange {
-    pub const THIS_BUILD: Self = Self::new(7, 8);
+    pub const THIS_BUILD: Self = Self::new(7, 9);
 
     pub const fn new(oldest: u8, newest: u8) -> Self {
         let (oldest, newest) = (ClusterVersion(oldest), ClusterVersion(newest));

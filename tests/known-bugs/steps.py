@@ -1,6 +1,7 @@
 """Steps that the cases of several files take."""
 
 import contextlib
+import json
 import os
 import shlex
 import subprocess
@@ -107,3 +108,73 @@ def launcher(db):
 
 def routine(head, body):
     return f"CREATE OR REPLACE FUNCTION {head} LANGUAGE plpgsql AS $$ {body} $$"
+
+
+def insist(db, *statements, seconds=40):
+    """The rows of the last statement, once the cluster serves."""
+    deadline = time.monotonic() + seconds
+    while True:
+        try:
+            return db.session()(*statements)
+        except psycopg.OperationalError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.3)
+
+
+@contextlib.contextmanager
+def missed_by(db, survivor, *, lost):
+    """Whatever commits within this is missed by `survivor`, which starts again once the `lost` nodes have died."""
+    time.sleep(3)
+    db.kill(survivor)
+    time.sleep(2)
+    yield
+    time.sleep(2)
+    db.kill(*lost)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        db.command("local", "restart", survivor, timeout=4)
+
+
+@contextlib.contextmanager
+def discarded(db):
+    """`recover` discards whatever commits within this. Of five data nodes, these three hold shard 2."""
+    with missed_by(db, "data-3", lost=["data-4", "data-5"]):
+        yield
+    done = db.command("recover", "--yes")
+    if done.returncode or not list(db.folder.glob("discarded-*.jsonl")):
+        raise RuntimeError(f"the set-up failed: {done.stdout} {done.stderr}")
+
+
+def said(done):
+    """All that a command printed, on one line."""
+    return " ".join((done.stdout + done.stderr).split())
+
+
+def status(db):
+    return json.loads(db.command("status", "--json").stdout)
+
+
+def crash_the_primary_oracle(db, times):
+    for _ in range(times):
+        insist(db, "SELECT ledgerline.now()")
+        primary = status(db)["oracle"]["leader"]
+        db.kill(primary)
+        db.restart(primary)
+        db.command("node", "may-stop", primary, "--wait", 20)
+
+
+def recover_from_a_copy_that_missed(db, work, *options, survivor_lags=True):
+    """The forced recovery of the manual. data-3 is down during `work`, and is then all that is left."""
+    time.sleep(1.5)
+    if survivor_lags:
+        db.kill("data-3")
+        time.sleep(1)
+    work()
+    time.sleep(1.5)
+    db.kill("data-1", "data-2")
+    if survivor_lags:
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            db.command("local", "restart", "data-3", timeout=4)
+        db.pids["data-3"] = next(node["pid"] for node in db.nodes() if node["name"] == "data-3")
+    time.sleep(2)
+    return must(db.command("recover", "--yes", *options))

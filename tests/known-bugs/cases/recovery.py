@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from rig import case, expect
-from steps import another_cluster, answer, bank, launcher, must, sql, until
+from steps import another_cluster, answer, bank, discarded, insist, launcher, missed_by, must, sql, until
 
 
 # While the file that SLOW_DISK names exists, table files are read at 50 MB a second, as from a modest disk that nothing caches.
@@ -36,41 +36,6 @@ ssize_t pread(int file, void *into, size_t count, off_t offset) {
 
 ssize_t pread64(int file, void *into, size_t count, off_t offset) { return pread(file, into, count, offset); }
 """
-
-
-def insist(db, *statements, seconds=40):
-    """The rows of the last statement, once the cluster serves."""
-    deadline = time.monotonic() + seconds
-    while True:
-        try:
-            return db.session()(*statements)
-        except psycopg.OperationalError:
-            if time.monotonic() > deadline:
-                raise
-            time.sleep(0.3)
-
-
-@contextlib.contextmanager
-def missed_by(db, survivor, *, lost):
-    """Whatever commits within this is missed by `survivor`, which starts again once the `lost` nodes have died."""
-    time.sleep(3)
-    db.kill(survivor)
-    time.sleep(2)
-    yield
-    time.sleep(2)
-    db.kill(*lost)
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        db.command("local", "restart", survivor, timeout=4)
-
-
-@contextlib.contextmanager
-def discarded(db):
-    """`recover` discards whatever commits within this. Of five data nodes, these three hold shard 2."""
-    with missed_by(db, "data-3", lost=["data-4", "data-5"]):
-        yield
-    done = db.command("recover", "--yes")
-    if done.returncode or not list(db.folder.glob("discarded-*.jsonl")):
-        raise RuntimeError(f"the set-up failed: {done.stdout} {done.stderr}")
 
 
 def issue(db, table):

@@ -2,7 +2,6 @@
 
 import time
 
-from recovery import insist
 from rig import case, expect
 
 CREATE = "SELECT pg_create_logical_replication_slot('s', 'test_decoding')::text"

@@ -59,3 +59,13 @@ def long_arrays_on_many_shards_can_be_indexed_and_read_in_order(db):
     session("CREATE INDEX ON t (n)")
     found = session("SELECT id FROM t WHERE n = 7")
     expect(found == [(7,)], f"the index finds {found}")
+
+
+@case("promise")
+def a_loop_of_wide_inserts_needs_no_more_memory_than_one(db):
+    """The keys are taken already, so that no disk fills. journal/bugs/shortcuts-7-batch-of-wide-inserts.md."""
+    sql = db.session()
+    sql("CREATE TABLE blobs (id int PRIMARY KEY, body text)", "INSERT INTO blobs SELECT generate_series(1, 400), ''")
+    insert = "INSERT INTO blobs VALUES (n, repeat('x', 4000000)) ON CONFLICT DO NOTHING"
+    error = sql.error(f"DO $$ BEGIN FOR n IN 1..400 LOOP {insert}; END LOOP; END $$")
+    expect(error is None, f"400 inserts of 4 MB in a loop got {error}")

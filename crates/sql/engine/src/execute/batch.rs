@@ -13,8 +13,8 @@
 //! round names an earlier run's key therefore starts the next *wave*, which follows when that one is done.
 //!
 //! Nothing else that could tell the difference is dealt with here. A batch never waits for a lock, and if it
-//! meets one, or an error, or a missing parent, or outlasts its time limit, it is undone under a savepoint. Its
-//! caller then runs the statements one by one. So errors, the order of locks and timeouts are those of the plain way.
+//! meets one, or an error, or a missing parent, or outlasts its time limit, or takes much memory, it is undone under a
+//! savepoint. Its caller then runs the statements one by one. So errors, the order of locks and timeouts are those of the plain way.
 
 use std::cell::Cell;
 use std::future::poll_fn;
@@ -22,6 +22,7 @@ use std::pin::Pin;
 use std::task::Poll;
 use std::time::Duration;
 
+use base::effort::memory;
 use base::{HashMap, Key};
 use catalog::Oid;
 use coordinator::{Isolation, Transaction, Written};
@@ -39,6 +40,8 @@ pub const MIN_BATCH_RUNS: usize = 4;
 /// These bound the memory that a batch holds, the time that its first statement takes, and what is wasted if it is undone.
 pub const MAX_BATCH_RUNS: usize = 512;
 pub const MAX_BATCH_BYTES: usize = 256 << 10;
+/// Small parameters can make wide rows. Runs that take more than this between them gain little by sharing round trips.
+const MAX_TAKEN_BYTES: usize = 16 << 20;
 
 /// What one run has to tell its caller.
 pub struct RunResult {
@@ -59,6 +62,8 @@ pub(super) struct Mailbox {
     request: Cell<Option<Request>>,
     numbers: Cell<Option<Vec<Value>>>,
     written: Cell<Option<Vec<Written>>>,
+    /// The memory that all of the runs have taken so far, for their requests, their results or themselves.
+    taken_bytes: Cell<usize>,
 }
 
 impl Mailbox {
@@ -89,7 +94,12 @@ impl PausedRun<'_> {
     /// Lets it go on to its next request, or to its end.
     async fn resume(&mut self, mailbox: &Mailbox) -> Result<(), Failure> {
         poll_fn(|context| {
-            if let Poll::Ready(result) = self.work.as_mut().poll(context) {
+            let (poll, bytes) = memory::growth_of(|| self.work.as_mut().poll(context));
+            mailbox.taken_bytes.update(|sum| sum + bytes);
+            if !matches!(poll, Poll::Ready(Err(_))) && mailbox.taken_bytes.get() > MAX_TAKEN_BYTES {
+                return Poll::Ready(Err(out_of_order()));
+            }
+            if let Poll::Ready(result) = poll {
                 return Poll::Ready(result.map(|it| self.result = Some(it)));
             }
             self.request = mailbox.request.take();

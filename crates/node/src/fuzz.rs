@@ -61,6 +61,7 @@ fn bodies_of(method: Method) -> Bodies {
         Method::WallClock => oracle::fuzz::WALL_CLOCK,
         Method::Heartbeat => placement::fuzz::HEARTBEAT,
         Method::Waits => Bodies::request::<protocol::deadlock::Waits>(),
+        Method::WaitsV8 => Bodies::request::<protocol::deadlock::WaitsV8>(),
         Method::ListWaits => Bodies::request::<protocol::deadlock::ListWaits>(),
         Method::Statistics => Bodies::request::<stats::Topic>(),
         Method::Traffic => Bodies::request::<stats::AskTraffic>(),

@@ -25,7 +25,8 @@ pub enum Method {
     Timestamps = 11,
     ChangeCatalog = 12,
     Heartbeat = 13,
-    Waits = 14,
+    WaitsV8 = 14,
+    Waits = 194,
     Hold = 15,
     GetSafePoint = 16,
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use base::{Key, Signal, SlotRange, TableId, TxnId};
 use futures_lite::future::or;
 use futures_util::future::{join, select_all};
-use protocol::deadlock::{Reporter, Wait, Waits, consult};
+use protocol::deadlock::{Report, Reporter, WaitGroup, Waiter, consult};
 use protocol::{Holders, IfHeld};
 
 use crate::scatter::tell_all;
@@ -174,20 +174,19 @@ impl Transaction {
     }
 
     async fn closes_deadlock(&self, detector: rpc::Link, holders: Vec<TxnId>) -> bool {
-        let wait = Wait {
-            waiter: self.id,
+        let waiters = vec![Waiter {
+            txn: self.id,
             seniority: self.seniority,
-            companions: self.company.companions().unwrap_or_default(),
-            holders,
+            companions: self.company.companions().unwrap_or_default().to_vec(),
             is_deferring: false,
-        };
-        let report = Waits {
-            reporter: Reporter::Waiter(self.id),
-            waits: vec![wait],
-            answers: None,
-        };
+        }];
+        let (waits, version) = (
+            [WaitGroup { holders, waiters }],
+            self.shared.router.cluster_version(),
+        );
+        let report = |answers| Report::new(version, Reporter::Waiter(self.id), &waits, answers);
         // This wait stands for as long as its holders live, and the rest of a cycle proves that they do.
-        let verdict = consult(detector, &report, || report.waits.clone()).await;
+        let verdict = consult(&detector, &report(None), |it| report(Some(it))).await;
         !verdict.victims.is_empty()
     }
 }

@@ -143,7 +143,7 @@ pub struct Lock {
 
 /// PostgreSQL's row locks, weakest first. An update takes [`Mode::NoKeyUpdate`], and a deletion
 /// [`Mode::Update`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Mode {
     KeyShare,
     Share,

@@ -125,6 +125,36 @@ fn a_deadlock_of_upgrades_is_broken_within_200_ms_though_an_older_sharer_sits_by
 }
 
 #[test]
+fn a_sharer_that_upgrades_waits_for_the_others_and_not_for_itself() {
+    tell_catching(&["wait-for-ones-own-share"], async |bank| {
+        let share = lock("bob", "SHARE");
+        let (mut other, mut upgrader) = (bank.holder(&share).await, bank.holder(&share).await);
+        let upgrading = bank.stalled(SECOND, upgrader.run(UPDATE_BOB)).await;
+        other.run("COMMIT").await.unwrap();
+        assert_eq!(upgrading.await.unwrap().count(), 1);
+    });
+}
+
+#[test]
+fn a_deadlock_through_the_last_of_300_sharers_is_broken_within_200_ms() {
+    tell(async |bank| {
+        let (lock_alice, share) = (lock("alice", "UPDATE"), lock("bob", "SHARE"));
+        let (mut writer, mut sharers) = (bank.holder(&lock_alice).await, Vec::new());
+        for _ in 0..300 {
+            sharers.push(bank.holder(&share).await);
+        }
+        let writing = bank.stalled(SECOND, writer.run(UPDATE_BOB)).await;
+        let mut last = sharers.pop().unwrap();
+        let lost = bank.within(SECOND / 5, last.run(&lock_alice));
+        assert_eq!(state(lost.await), "40P01");
+        for sharer in &mut sharers {
+            sharer.run("COMMIT").await.unwrap();
+        }
+        assert_eq!(writing.await.unwrap().count(), 1);
+    });
+}
+
+#[test]
 fn a_wait_that_has_ended_closes_no_cycle_though_the_detectors_have_yet_to_hear() {
     tell_catching(&["trust-a-stale-wait"], async |bank| {
         let lock_alice = lock("alice", "UPDATE");

@@ -9,20 +9,20 @@ use stats::locks::{Held, Holding, Wait, Wanted};
 use super::Leader;
 use super::sweeper::SWEEP_EVERY;
 use crate::locks::participant::Participant;
+use crate::locks::{Deferrals, MAX_BLOCKERS};
 
 /// The most waits, and the most locks, that one shard lists.
 const MAX_LISTED: usize = 20_000;
 
 impl Leader {
     pub fn list_waits(&self) -> Vec<Wait> {
-        let locks = self.locks.borrow();
+        let (locks, mut deferrals) = (self.locks.borrow(), Deferrals::default());
         let waits = locks.participants().filter_map(|waiter| {
-            let behind = waiter.waiting.behind();
-            let kept = behind.clone().map(|(_, key, mode)| (key, mode));
-            let (key, mode) = waiter.waiting.awaited().or(kept)?;
-            let mut blockers = BTreeSet::from_iter(self.holders_against(waiter));
-            blockers.extend(locks.deferred_to_by(waiter));
-            blockers.extend(behind.map(|(keeper, ..)| keeper));
+            let (key, mode) = waiter.waiting.wanted()?;
+            let mut blockers =
+                BTreeSet::from_iter(self.holders_against(waiter, waiter, MAX_BLOCKERS));
+            blockers.extend(deferrals.of(&locks, waiter));
+            blockers.extend(waiter.waiting.behind().map(|(keeper, ..)| keeper));
             Some(Wait {
                 waiters: [&[waiter.txn], &*waiter.companions().unwrap_or_default()].concat(),
                 blockers: blockers.into_iter().collect(),

@@ -14,6 +14,7 @@ mod ended;
 mod escrow_applier;
 mod fetch;
 mod handover;
+mod holdups;
 mod hot_keys;
 mod lease;
 mod listing;
@@ -107,6 +108,8 @@ pub struct Leader {
     /// How many more times it will report its waits in haste.
     alert_looks: Cell<u32>,
     has_reported_waits: Cell<bool>,
+    /// The places among the oracles of the deadlock detectors that have yet to answer a report.
+    busy_detectors: RefCell<Vec<usize>>,
     ended: Notify,
 }
 
@@ -153,6 +156,7 @@ impl Leader {
             has_ended: Cell::default(),
             alert_looks: Cell::default(),
             has_reported_waits: Cell::default(),
+            busy_detectors: RefCell::default(),
             ended: Notify::new(),
         });
         for part in state.parts() {

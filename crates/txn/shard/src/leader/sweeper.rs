@@ -4,6 +4,7 @@
 //! Silence is counted in sweeps that this node has run, so its own pauses blame nobody. Being wrong
 //! about a coordinator costs it a transaction, never a promise.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -32,9 +33,9 @@ impl Leader {
                 self.refusals.expire(self.node.host.now());
             }
             let participants: Vec<_> = self.locks.borrow().participants().cloned().collect();
+            self.note_waiting(&participants);
             for participant in &participants {
                 self.check_on(participant);
-                self.note_waiting(participant);
                 self.thin_crowd(participant);
                 self.evict_blockers(participant);
             }
@@ -93,11 +94,12 @@ impl Leader {
         }
     }
 
-    fn note_waiting(&self, participant: &Participant) {
-        participant.waiting.count_sweep();
-        let awaited = participant.waiting.awaited();
-        if let Some((key, _)) = awaited
-            && participant.waiting.sweeps() == DEFERRING_SWEEPS
+    /// To reconsider a row is to walk its queue, so that is done once however many have just come.
+    fn note_waiting(&self, participants: &[Rc<Participant>]) {
+        participants.iter().for_each(|it| it.waiting.count_sweep());
+        let have_deferred =
+            (participants.iter()).filter(|it| it.waiting.sweeps() == DEFERRING_SWEEPS);
+        for key in BTreeSet::from_iter(have_deferred.filter_map(|it| Some(it.waiting.awaited()?.0)))
         {
             self.locks.borrow_mut().reconsider(key);
         }

@@ -7,12 +7,15 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Phase, TxnId};
-use protocol::deadlock::{Reporter, Victim, Wait, Waits, consult};
-use protocol::{Mode, Refusal};
+use base::{ClusterVersion, Phase};
+use protocol::Refusal;
+use protocol::deadlock::{Challenge, Report, Reporter, Victim, WaitGroup, consult};
+use rpc::Link;
 
 use super::Leader;
+use super::holdups::Holdups;
 use super::sweeper::SWEEP_EVERY;
+use crate::locks::MAX_BLOCKERS;
 use crate::locks::participant::Participant;
 
 /// A wait that lasts this long may be a deadlock.
@@ -61,116 +64,94 @@ impl Leader {
         }
     }
 
-    fn waits(&self) -> Vec<Wait> {
+    /// Until cluster version 9 a report lists a row's holders for each of its waiters, so it names few.
+    fn holdups(&self) -> Holdups<'_> {
+        match self.node.router.cluster_version() >= ClusterVersion::V9 {
+            true => Holdups::new(self, usize::MAX),
+            false => Holdups::new(self, MAX_BLOCKERS),
+        }
+    }
+
+    fn waits(&self) -> Vec<WaitGroup> {
         let is_alert = self.alert_looks.get() > 0;
         let is_chosen = |it: &Participant| {
             (it.is_known_to_live() || base::planted!("let-a-late-copy-wait"))
                 && (is_alert || it.waiting.sweeps() >= LASTING_SWEEPS)
         };
-        let locks = self.locks.borrow();
-        let wait = |waiter: &Rc<Participant>| {
-            let mut ahead = locks.deferred_to_by(waiter);
-            ahead.extend(self.precedent_of(waiter));
-            let mut holders = self.holders_against(waiter);
-            // One that defers to a precedence is not yet waiting for the row's holders.
-            holders.retain(|_| ahead.is_empty() || waiter.waiting.is_queued());
-            Wait {
-                waiter: waiter.txn,
-                seniority: waiter.state().seniority,
-                companions: waiter.companions().unwrap_or_default(),
-                is_deferring: !ahead.is_empty(),
-                holders: [holders, ahead].concat(),
-            }
-        };
+        let (locks, mut holdups) = (self.locks.borrow(), self.holdups());
         let waiters =
             (locks.participants()).filter(|it| it.waiting.is_under_way() && is_chosen(it));
-        waiters.map(wait).collect()
+        waiters.for_each(|waiter| holdups.add(waiter));
+        holdups.into_groups()
     }
 
-    /// The transaction to whose precedence `waiter` is deferring.
-    fn precedent_of(&self, waiter: &Participant) -> Option<TxnId> {
-        let behind = waiter.waiting.behind();
-        let (txn, key, mode) = behind.as_ref()?;
-        let is_keeper = || self.keepers(waiter, key, *mode).contains(txn);
-        (self.precedences.binds(*txn, waiter.txn) && !is_keeper()).then_some(*txn)
+    fn report_of(&self, waits: &[WaitGroup], answers: Option<Challenge>) -> Report {
+        let version = self.node.router.cluster_version();
+        Report::new(version, Reporter::Shard(self.shard), waits, answers)
     }
 
-    /// All who hold the row that `waiter` wants. It waits for one kind at a time, those in memory or
-    /// a keeper, but a deadlock may run through any of them.
-    pub(super) fn holders_against(&self, waiter: &Participant) -> Vec<TxnId> {
-        let (locks, behind) = (self.locks.borrow(), waiter.waiting.behind());
-        let kept = behind.as_ref().map(|(_, key, mode)| (key.clone(), *mode));
-        let wanted = waiter.waiting.awaited().or(kept);
-        let Some((key, mode)) = wanted.filter(|_| !base::planted!("name-only-one-keeper")) else {
-            return locks.awaited_by(waiter);
-        };
-        let blockers = locks.blockers(waiter, &key, mode);
-        let blockers = blockers.iter().map(|holder| holder.txn);
-        // To look for a spiller is to read the row, which may be wide and have many waiters.
-        let is_in_spans = |txn: &TxnId| self.spills.borrow().may_have(*txn, &key);
-        let spiller = behind.as_ref().map(|(txn, ..)| *txn).filter(is_in_spans);
-        let is_held_in_memory = || !locks.blockers(waiter, &key, Mode::NoKeyUpdate).is_empty();
-        if spiller.is_none() && !is_held_in_memory() {
-            return blockers.chain(self.keepers(waiter, &key, mode)).collect();
-        }
-        let range_lock_holders = locks.range_lock_holders(waiter, &key, mode, self);
-        blockers.chain(spiller).chain(range_lock_holders).collect()
-    }
-
-    /// Every oracle node runs a detector. They choose the same victims, so any one will do.
+    /// Every oracle node runs a detector. They choose the same victims, so any one will do. One that
+    /// has yet to answer the last report is passed over.
     fn report(self: &Rc<Self>) {
+        let mut idle = Vec::from_iter(self.node.oracle.links().into_iter().enumerate());
+        idle.retain(|(place, _)| !self.busy_detectors.borrow().contains(place));
+        if idle.is_empty() {
+            return;
+        }
         let waits = self.waits();
-        // An empty report withdraws the last.
+        // An empty report withdraws the last. At a detector that is passed over, that one lapses.
         if !self.has_reported_waits.replace(!waits.is_empty()) && waits.is_empty() {
             return;
         }
-        let reporter = Reporter::Shard(self.shard);
-        let waits = Waits {
-            reporter,
-            waits,
-            answers: None,
-        };
-        for link in self.node.oracle.links() {
-            let (leader, asked) = (self.clone(), self.clone());
-            let verdict = consult(link, &waits, move || asked.waits());
-            self.spawn(async move {
-                let verdict = verdict.await;
-                for victim in verdict.victims {
-                    leader.break_deadlock(victim);
-                }
-                if verdict.is_alert && leader.alert_looks.replace(ALERT_LOOKS) == 0 {
-                    leader.spawn(leader.clone().stay_alert());
-                }
-            });
+        let report = Rc::new(self.report_of(&waits, None));
+        for (place, detector) in idle {
+            self.busy_detectors.borrow_mut().push(place);
+            self.spawn(self.clone().report_to(place, detector, report.clone()));
         }
     }
 
-    fn break_deadlock(self: &Rc<Self>, victim: Victim) {
+    async fn report_to(self: Rc<Self>, place: usize, detector: Link, report: Rc<Report>) {
+        let look_again = |challenge| self.report_of(&self.waits(), Some(challenge));
+        let verdict = consult(&detector, &report, look_again).await;
+        self.busy_detectors.borrow_mut().retain(|it| *it != place);
+        let mut holdups = self.holdups();
+        for victim in verdict.victims {
+            self.break_deadlock(victim, &mut holdups);
+        }
+        if verdict.is_alert && self.alert_looks.replace(ALERT_LOOKS) == 0 {
+            self.spawn(self.clone().stay_alert());
+        }
+    }
+
+    /// To end one wait takes no lock from anyone, so `holdups` is renewed only after an eviction.
+    fn break_deadlock<'a>(self: &'a Rc<Self>, victim: Victim, holdups: &mut Holdups<'a>) {
         let Some(waiter) = self.locks.borrow().participant(victim.waiter).cloned() else {
             return;
         };
+        if !holdups.confirms(&waiter, victim.holder, victim.is_deferring) {
+            return;
+        }
         if victim.is_deferring && self.precedent_of(&waiter) == Some(victim.holder) {
             base::rare!("shard: a request stops deferring to break a deadlock");
             return self.precedences.admit(victim.holder, &waiter);
         }
-        let holders = self.holders_against(&waiter);
-        let mut locks = self.locks.borrow_mut();
         if victim.is_deferring {
-            if locks.deferred_to_by(&waiter).contains(&victim.holder) {
+            if holdups.ahead_of(&waiter).contains(&victim.holder) {
                 base::rare!("shard: a sharer goes ahead to break a deadlock");
-                locks.let_ahead(&waiter);
+                self.locks.borrow_mut().let_ahead(&waiter);
             }
-        } else if holders.contains(&victim.holder) {
-            base::rare!("shard: a deadlock is broken");
-            // One that would evict does so now, or the holder could fend it off by closing a cycle.
-            let evicts = waiter.waiting.evicts_after().is_some();
-            match locks.participant(victim.holder).cloned() {
-                Some(holder) if evicts && waiter.may_evict(&holder) => {
-                    drop(locks);
-                    self.evict(&holder);
-                }
-                _ => locks.turn_away(&waiter, Refusal::Deadlock),
+            return;
+        }
+        base::rare!("shard: a deadlock is broken");
+        // One that would evict does so now, or the holder could fend it off by closing a cycle.
+        let evicts = waiter.waiting.evicts_after().is_some();
+        let holder = self.locks.borrow().participant(victim.holder).cloned();
+        match holder {
+            Some(holder) if evicts && waiter.may_evict(&holder) => {
+                self.evict(&holder);
+                *holdups = self.holdups();
             }
+            _ => (self.locks.borrow_mut()).turn_away(&waiter, Refusal::Deadlock),
         }
     }
 }

@@ -8,6 +8,7 @@
 //!
 //! It builds on `mvcc`. It must not know the log's commands, the leader or the data node.
 
+mod deferrals;
 mod escrow;
 mod fingerprints;
 pub mod footprint;
@@ -33,6 +34,7 @@ use std::rc::{Rc, Weak};
 use base::{HashMap, Key, KeySpan, Signal, Timestamp, TxnId};
 use protocol::{LockIncarnation, Mode, Refusal};
 
+pub use self::deferrals::Deferrals;
 pub use self::escrow::{Adder, Escrow, Place};
 pub use self::fingerprints::{Fingerprints, Lot, Shelf, Shelves, fingerprint_of};
 pub use self::handed::HandedLocks;
@@ -51,7 +53,7 @@ pub use self::waiting::Waiting;
 use crate::mvcc::versions::{RowWrite, Version};
 
 /// A waiter names no more of those that it waits for. The others are named as these end.
-const MAX_BLOCKERS: usize = 256;
+pub const MAX_BLOCKERS: usize = 256;
 
 /// Is told of each key at which a lock is released, since its row may then have changed.
 pub trait ReleaseWatcher {
@@ -138,6 +140,17 @@ impl Locks {
         blockers.take(MAX_BLOCKERS).cloned().collect()
     }
 
+    /// Every holder of the row who keeps `asker` from `mode`, however many there are.
+    pub fn blocker_ids(
+        &self,
+        asker: &Participant,
+        key: &Key,
+        mode: Mode,
+    ) -> impl Iterator<Item = TxnId> {
+        let lock = self.rows.get(key).into_iter();
+        lock.flat_map(move |lock| lock.holders.blockers(asker, mode).map(|it| it.txn))
+    }
+
     /// Whom `waiter` is waiting for.
     pub fn awaited_by(&self, waiter: &Participant) -> Vec<TxnId> {
         if let Some((key, mode)) = &*waiter.waiting.awaited.borrow() {
@@ -145,16 +158,6 @@ impl Locks {
             return blockers.iter().map(|holder| holder.txn).collect();
         }
         Vec::from_iter(waiter.waiting.behind().map(|(txn, ..)| txn))
-    }
-
-    /// The waiters that `waiter` lets go first, if no holder keeps it out.
-    pub fn deferred_to_by(&self, waiter: &Participant) -> Vec<TxnId> {
-        let Some((key, mode)) = &*waiter.waiting.awaited.borrow() else {
-            return Vec::new();
-        };
-        let lock = (self.rows.get(key)).filter(|lock| lock.holders.admit(waiter, *mode));
-        let ahead = lock.into_iter().flat_map(|it| it.queue.ahead_of(waiter));
-        ahead.take(MAX_BLOCKERS).collect()
     }
 
     /// Serves `waiter` before those that it has deferred to.

@@ -111,13 +111,16 @@ impl Queue {
         wanted.any(|it| it.conflicts_with(mode)) && !base::planted!("overtake-the-queue")
     }
 
-    /// The earlier waiters that `waiter` lets go first, if it is [orderly](Temper::Orderly).
-    pub(super) fn ahead_of(&self, waiter: &Participant) -> impl Iterator<Item = TxnId> {
-        let is_it = |it: &Waiter| it.participant.txn == waiter.txn && it.temper == Temper::Orderly;
-        let place = self.waiters.iter().position(is_it).unwrap_or(0);
-        let is_rival =
-            move |it: &&Waiter| (it.want.mode()).conflicts_with(self.waiters[place].want.mode());
-        (self.waiters.range(..place).filter(is_rival)).map(|it| it.participant.txn)
+    /// Each waiter in turn, with the mode that it wants, and whether it is [orderly](Temper::Orderly).
+    pub(super) fn in_order(&self) -> impl Iterator<Item = (TxnId, Mode, bool)> {
+        let terms = |it: &Waiter| {
+            (
+                it.participant.txn,
+                it.want.mode(),
+                it.temper == Temper::Orderly,
+            )
+        };
+        self.waiters.iter().map(terms)
     }
 
     pub(super) fn let_ahead(&mut self, waiter: &Participant) {

@@ -50,6 +50,11 @@ impl Waiting {
         self.awaited.borrow().clone()
     }
 
+    /// The row that it waits for, in a queue or behind a keeper.
+    pub fn wanted(&self) -> Option<(Key, Mode)> {
+        (self.awaited()).or_else(|| self.behind().map(|(_, key, mode)| (key, mode)))
+    }
+
     pub fn behind(&self) -> Option<(TxnId, Key, Mode)> {
         self.behind.borrow().as_deref().cloned()
     }

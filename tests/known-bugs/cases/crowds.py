@@ -118,3 +118,17 @@ def many_who_wait_for_a_row_that_many_share_cost_nobody_their_locks(db):
         send(session, "commit")
     ends, longest = answers(sharers, 30), bystander.stop()
     expect(longest < 1 and ends == {"ok": 2500}, f"a bystander waited {longest:.1f} s; the inserts ended as {ends}")
+
+
+@case("crash", control=False, seconds=300, alone=True)
+def data_nodes_that_may_open_1024_files_survive_plain_updates(db):
+    """Each flush makes a segment for each shard. journal/bugs/limits-3-a-file-for-each-segment.md."""
+    split_into(db, 16)
+    session = db.session()
+    session("create table t (id int primary key, n int, pad text)")
+    session("insert into t select g, 0, repeat(md5(g::text), 30) from generate_series(1, 20000) g")
+    for name in ("data-1", "data-2", "data-3"):
+        resource.prlimit(db.pids[name], resource.RLIMIT_NOFILE, (1024, 1024))
+    for turn in range(110):
+        failed = session.error("update t set n = n + 1")
+        expect(not failed or not db.died(), f"update {turn} got {failed}, and these have halted: {db.died()}")

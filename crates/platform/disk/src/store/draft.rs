@@ -7,7 +7,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use base::{Direction, codec};
+use base::{Direction, GroupId, codec};
 use rocksdb::{Options, SstFileWriter};
 use storage::Space;
 
@@ -18,7 +18,7 @@ use super::flush_count;
 use super::key::{ALL_KEYS, Family, FiledKey, Prefix, stamp_of};
 use super::layout::Span;
 use super::merge::{self, Merge};
-use super::options::Tuning;
+use super::options::{Tuning, max_segments};
 use super::run::{self, Run, Update};
 use super::segments::{MANIFEST_KEY, Manifest, Segment, Segments};
 
@@ -98,7 +98,8 @@ impl Draft<'_> {
         let horizon = self.database.compaction_filters.history_horizon(group);
         segments.list.retain(|it| it.newest >= horizon);
         let opens_one = merge::size_bytes(runs) >= self.tuning.min_segment_bytes
-            && segments.list.len() < MAX_SEGMENTS;
+            && segments.list.len() < MAX_SEGMENTS
+            && segments.list.len() + self.segments_beside(group) < max_segments();
         let (number, after) = (self.take_number(), segments.newest);
         let (options, mut pierced) = (self.tuning.fresh_file(Family::Segments), BTreeSet::new());
         let mut file = self.file(Family::Segments, number, &options);
@@ -132,6 +133,16 @@ impl Draft<'_> {
             .into()
         }));
         Ok(segments)
+    }
+
+    /// How many segments the other groups have. An idle group goes on listing those whose files are gone.
+    fn segments_beside(&self, group: GroupId) -> usize {
+        let others = self.manifest.groups.iter().filter(|(it, _)| **it != group);
+        let count = |(other, segments): (&GroupId, &Arc<Segments>)| {
+            let horizon = self.database.compaction_filters.history_horizon(*other);
+            segments.list.len() - segments.list.partition_point(|it| it.newest < horizon)
+        };
+        others.map(count).sum()
     }
 
     /// Copies a segment, less the keys that `runs` change.

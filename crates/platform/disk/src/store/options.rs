@@ -12,6 +12,7 @@ use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BlockBasedTablePinningTier, Cache, DBCompressionType,
     DataBlockIndexType, LogLevel, Options,
 };
+use rustix::process::{Resource, getrlimit};
 use storage::Space;
 
 use super::key::Family;
@@ -47,6 +48,20 @@ const MIN_FIRST_LEVEL_BYTES: usize = 256 << 20;
 const SYNC_STEP_BYTES: u64 = 1 << 20;
 /// RocksDB writes a warning to its own log for each file that it takes in.
 const MAX_INFO_LOG_BYTES: usize = 8 << 20;
+/// With so many descriptors, every table file is kept open, which spares reads a look in RocksDB's cache of them.
+const AMPLE_OPEN_FILES: usize = 1 << 19;
+
+/// How many table files may be open. The other half of the process's descriptors are for the log, for links, and
+/// for files that are being written. The limit is read each time, since an operator may change it.
+fn max_open_files() -> usize {
+    let limit = getrlimit(Resource::Nofile).current;
+    limit.map_or(usize::MAX, |limit| limit as usize) / 2
+}
+
+/// How many segments all groups may have. One read may hold all of a group's open, so they must fit well within the rest.
+pub fn max_segments() -> usize {
+    max_open_files() / 2
+}
 
 pub struct Tuning {
     cache: Cache,
@@ -112,6 +127,9 @@ impl Tuning {
         let flushes = 1 + usize::from(self.concurrent_compactions > 6);
         options.set_max_background_jobs((self.concurrent_compactions + flushes) as i32);
         options.set_max_file_opening_threads(1);
+        if let files @ ..AMPLE_OPEN_FILES = max_open_files() {
+            options.set_max_open_files(files as i32);
+        }
         options.set_bytes_per_sync(SYNC_STEP_BYTES);
         options.set_log_level(LogLevel::Warn);
         options.set_keep_log_file_num(2);

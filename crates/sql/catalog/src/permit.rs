@@ -318,6 +318,8 @@ impl Terms {
         }
         for need in &needs.uses {
             let view = needs.views.iter().find(|it| Some(it.oid) == need.via);
+            // A view lends the past only the rights of whoever owned it then.
+            let view = view.map(|it| then.view(it.oid).unwrap_or(it));
             let rights = then.rights(view.map_or(actor.current, |it| it.owner));
             match need.what {
                 Use::Object(oid, privilege, extent)

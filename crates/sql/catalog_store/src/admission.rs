@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use binder::definition::{Claim, Hold};
 use catalog::{Catalog, Gate, Oid, SearchPath};
-use coordinator::{IfHeld, Transaction, Txn};
+use coordinator::{IfHeld, Isolation, Transaction, Txn};
 use failure::Failure;
 use planner::Plan;
 
@@ -172,7 +172,26 @@ impl Catalogs {
         }
     }
 
-    /// The same wait, for a write that is only being described. It fails only if it is run.
+    /// Admits a query that a routine has bound in its caller's catalog, which the transaction no longer sees.
+    /// At READ COMMITTED it has its caller's snapshot too, and that suits the catalog.
+    pub async fn admit_lent(
+        &self,
+        database: Oid,
+        (plan, path): (&Plan, SearchPath),
+        draft: &RefCell<Draft>,
+        txn: &Transaction,
+    ) -> Result<(), Failure> {
+        let reads = !plan.used.is_empty() || plan.plan_context.reads_definitions;
+        if reads && txn.isolation() != Isolation::ReadCommitted {
+            let catalog = self.committed(database, txn).await?;
+            let basis = Basis { catalog, path };
+            draft.borrow().check_snapshot_suits(plan, &basis, txn)?;
+            draft.borrow_mut().admit(plan, &basis.path, Some(&basis));
+        }
+        Ok(())
+    }
+
+    /// Waits as [`admit`](Self::admit) does, for a write that is only being described. It fails only if it is run.
     pub async fn admit_description(
         &self,
         database: Oid,

@@ -74,7 +74,7 @@ impl Request<'_> {
     }
 
     /// For `DROP DATABASE`, `catalog` is not of the session's own database, which may have gone.
-    fn check_session(&self, catalog: &Catalog) -> Result<(), SqlError> {
+    pub(super) fn check_session(&self, catalog: &Catalog) -> Result<(), SqlError> {
         stored::check_database(catalog, self.connected_to)?;
         self.actor.check_in(self.connected_to, catalog)
     }
@@ -177,6 +177,11 @@ impl<'a> Author<'a> {
             let newer_rows = self
                 .catch_up(&committed, &names.catalog, &alteration)
                 .await?;
+            let define_in = |past| {
+                let names = request.names_in(past);
+                (request.define(&names, &other_databases, salt, Numbers::TRIAL)).map(drop)
+            };
+            (self.check_past_authority(request, (&committed, &names.catalog), define_in)).await?;
             // What it makes is its own already, for its work may draw from a new sequence.
             let (before, changed) = (names.catalog, alteration.changed.iter());
             for oid in changed.filter(|it| before.object(**it).is_none()) {

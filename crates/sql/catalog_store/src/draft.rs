@@ -238,10 +238,11 @@ impl Draft {
         overlay(then, own.filter(is_all_its_own))
     }
 
-    /// Whether nobody could tell, or would mind, if `txn` went on to a later snapshot.
+    /// Whether nobody could tell, or would mind, if `txn` went on to a later snapshot. A statement that is
+    /// under way would mind, since it may yet lend its reader to a routine.
     pub fn may_move_snapshot(&self, txn: &Transaction) -> bool {
         txn.isolation() == Isolation::ReadCommitted
-            || (!self.has_read && !txn.has_imported_snapshot())
+            || !(self.has_read || txn.has_imported_snapshot() || txn.has_plans_in_use())
     }
 }
 
@@ -326,7 +327,7 @@ pub(super) fn overlay<'a>(
 }
 
 /// What to show of `table`, if not itself, to one who reads rows as of when it was `old`.
-fn fit_to_snapshot(table: &Rc<Table>, old: Option<&Rc<Table>>) -> Option<Table> {
+pub(super) fn fit_to_snapshot(table: &Rc<Table>, old: Option<&Rc<Table>>) -> Option<Table> {
     let was_ready =
         |id| old.is_some_and(|old| old.indexes.iter().any(|it| it.id == id && it.is_readable()));
     // A query would trust such an index to have no nulls, and take its order for another.

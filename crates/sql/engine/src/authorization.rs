@@ -42,7 +42,7 @@ pub struct Clearance {
 pub enum Planned {
     /// Under the catalog that its transaction now sees.
     JustNow,
-    /// When its cursor was opened.
+    /// When its cursor was opened, or in the catalog that its routine's caller has lent.
     Earlier,
 }
 
@@ -72,8 +72,22 @@ impl Clearance {
 }
 
 impl SessionState {
-    /// Fails with 42501 unless a statement may run in `txn`. Every statement passes through here.
+    /// Fails with 42501 unless a statement may run in `txn`, both by today's privileges and by those of its
+    /// snapshot. Every statement that can read passes through here.
     pub(crate) async fn authorize(
+        &self,
+        permit: &Permit,
+        planned: Planned,
+        catalogs: &Catalogs,
+        txn: &mut dyn Txn,
+    ) -> Result<Admission, Failure> {
+        self.authorize_today(permit, planned, catalogs, txn).await?;
+        self.authorize_snapshot(permit, catalogs, txn).await
+    }
+
+    /// Judges by today's privileges alone. That is enough only for a fetch from a cursor, whose query was
+    /// [authorized](Self::authorize) when it was opened.
+    pub(crate) async fn authorize_today(
         &self,
         permit: &Permit,
         planned: Planned,
@@ -147,7 +161,7 @@ impl SessionState {
 
     /// For a statement that has just been authorized: sees to it that no later grant shows it the
     /// rows of its snapshot. The snapshot moves past the grant, if nobody can tell.
-    pub(crate) async fn authorize_snapshot(
+    async fn authorize_snapshot(
         &self,
         permit: &Permit,
         catalogs: &Catalogs,

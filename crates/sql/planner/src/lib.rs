@@ -151,11 +151,11 @@ fn plan_with(
     let (facts, mut plan_context) = (std::mem::take(&mut planner.facts), planner.finish()?);
     plan_context.takes_explicit_locks = takes_explicit_locks;
     plan_context.reads_definitions = reads_definitions;
-    plan_context.labels = statement.permit.needs().labels.clone();
     interplay::survey(&root, &mut plan_context);
     plan_context.basis = Basis::of(&root, &plan_context);
     let written = written_by(&root, &plan_context);
     (written.iter()).try_for_each(|it| binder::indexed::check_upkeep(it, catalog))?;
+    note_definitions_read(&mut plan_context, statement.permit.needs(), &written);
     let named = statement.permit.needs().objects();
     let used = BTreeSet::from_iter(named.chain(written.iter().map(|table| table.oid)));
     let mut plan = Plan {
@@ -179,6 +179,22 @@ fn plan_with(
     };
     plan.judge_routes(statement.is_explained);
     Ok((plan, facts))
+}
+
+/// Notes the lists of labels and of columns that a plan holds, which a later definition could lengthen.
+fn note_definitions_read(
+    plan_context: &mut PlanContext,
+    needs: &catalog::Needs,
+    written: &[Rc<Table>],
+) {
+    let is_only_read = |oid: &catalog::Oid| {
+        !oid.is_temporary()
+            && plan_context.catalog.table(*oid).is_some()
+            && written.iter().all(|it| it.oid != *oid)
+    };
+    let listed = needs.objects().filter(|_| needs.lists_columns);
+    plan_context.listed_tables = listed.filter(is_only_read).collect();
+    plan_context.labels = needs.labels.clone();
 }
 
 impl Plan {

@@ -52,6 +52,9 @@ pub struct PlanContext {
     /// Whether it reads the system catalogs, and so may tell of any definition.
     pub reads_definitions: bool,
     pub labels: catalog::LabelUse,
+    /// The permanent tables whose new columns it would show, by a `*` or a whole row. Those that it writes or locks
+    /// are left out, since its commit checks them.
+    pub listed_tables: Vec<catalog::Oid>,
 }
 
 /// As [in the algebra](algebra::Subquery).
@@ -414,6 +417,7 @@ impl PlanContext {
             takes_explicit_locks: false,
             reads_definitions: false,
             labels: catalog::LabelUse::default(),
+            listed_tables: Vec::new(),
         }
     }
 

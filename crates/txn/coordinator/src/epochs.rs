@@ -18,7 +18,7 @@ impl Transaction {
         self.plans_in_use.clone()
     }
 
-    pub(crate) fn has_plans_in_use(&self) -> bool {
+    pub fn has_plans_in_use(&self) -> bool {
         self.plans_in_use.is_shared()
     }
 }

@@ -104,7 +104,7 @@ impl Transaction {
     /// The same at any level, until [`end_peek`](Self::end_peek). Peeks may nest. What is read
     /// meanwhile is not checked at the commit, so whatever depends on it needs a lock, and it counts
     /// as read if a rollback to a savepoint releases that. Above READ COMMITTED, to change a row that
-    /// only the peek shows as it is now is still a conflict.
+    /// only the peek shows as it is now is still a conflict. Users' code [never reads](crate::OwnReader) in one.
     pub async fn peek(&mut self) -> Result<(), TxnError> {
         let mut fresh = self.fresh_snapshot().await?;
         if self.isolation != Isolation::ReadCommitted {

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use catalog::{Catalog, Oid};
 use change_log::{EventOrder, StatementLog};
-use coordinator::{Interruption, Reader, Statement, Transaction, Txn, TxnError, WriteBasis};
+use coordinator::{
+    Interruption, Reader, Statement, StatementReader, Transaction, Txn, TxnError, WriteBasis,
+};
 use planner::PlanContext;
 use resources::{Budget, Share};
 use tokio::sync::{Mutex, MutexGuard};
@@ -49,7 +51,9 @@ pub struct Run {
     /// As it began with them.
     pub parameters: Parameters,
     /// Shows its snapshot, and what its transaction had written before it began. A speculation has none.
-    pub reader: Option<Reader>,
+    pub reader: Option<StatementReader>,
+    /// The catalog for its routines that are not volatile, if its own does not suit the transaction's snapshot.
+    pub(super) lent_catalog: Option<Rc<Catalog>>,
     /// If that reader is a calling statement's, the shifts that do not show in it.
     pub(super) callers_shifts: Vec<Weak<super::write::Shift>>,
     pub(super) write_basis: WriteBasis,
@@ -99,7 +103,8 @@ impl Run {
                 .map(Rc::downgrade)
                 .unwrap_or_default(),
             catalog: plan_context.catalog.clone(),
-            reader: live.map(|txn| txn.reader().taking_rows(plan_context.takes_rows)),
+            reader: live.map(|txn| txn.statement_reader(plan_context.takes_rows)),
+            lent_catalog: None,
             plan_context: plan_context.clone(),
             parameters: parameters.clone(),
             callers_shifts: Vec::new(),
@@ -122,7 +127,13 @@ impl Run {
 
     /// For work that reads. In a speculation this fails, so that the statement is run again in earnest.
     pub fn reader(&self) -> Result<&Reader, TxnError> {
-        (self.reader.as_ref()).ok_or(TxnError::Interrupted(Interruption::NeedsSnapshot))
+        (self.reader.as_deref()).ok_or(TxnError::Interrupted(Interruption::NeedsSnapshot))
+    }
+
+    /// As [`reader`](Self::reader), for a built-in function that a user's expression has called. It is never a peek's.
+    pub fn own_reader(&self) -> Result<&Reader, TxnError> {
+        let own = self.reader.as_ref().map(StatementReader::own);
+        own.ok_or(TxnError::Interrupted(Interruption::NeedsSnapshot))
     }
 
     /// Whether its changes are only gathered, and it can read nothing.
@@ -204,7 +215,7 @@ impl<'a> Context<'a> {
             session_state: self.session_state,
             catalog: &self.run.catalog,
             definer: self.run.definer,
-            reader: self.run.reader.as_ref(),
+            reader: self.run.own_reader().ok(),
             is_speculative: self.run.is_speculative(),
             catalog_reads: Some(&self.run.kept.catalog_reads),
         }

@@ -281,7 +281,7 @@ impl Executor {
     ) -> Result<u64, Failure> {
         run.fetcher.check(&session_state.variables)?;
         txn.set_lock_timeout(session_state.variables.timeouts().lock);
-        (session_state.authorize(permit, Planned::Earlier, &self.catalogs, txn)).await?;
+        (session_state.authorize_today(permit, Planned::Earlier, &self.catalogs, txn)).await?;
         session_state.draft.borrow_mut().note_permit(permit);
         let cx = Context::new(self, session_state, run, txn);
         if sink.audience() == Audience::ClientOfUtility {

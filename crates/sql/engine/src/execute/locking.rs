@@ -9,14 +9,15 @@
 
 use std::borrow::Cow;
 use std::cell::{Cell, RefCell};
+use std::rc::Rc;
 
 use base::Key;
 use catalog::Catalog;
-use coordinator::{FenceKind, LockingReads, Mode, Reader, Transaction};
+use coordinator::{FenceKind, LockingReads, Mode, OwnReader, Reader, Transaction};
 use planner::{PlanContext, Purpose};
 
 use super::Context;
-use crate::session::definition_fence::staleness_of;
+use crate::session::definition_fence::{check_columns, staleness_of};
 use crate::{Cause, Failure};
 
 #[derive(Default)]
@@ -42,6 +43,17 @@ impl Context<'_> {
             Some(locking) if purpose == Purpose::Read => Cow::Owned(locking.reads.reader(reader)),
             _ => Cow::Borrowed(reader),
         }
+    }
+
+    /// What a routine that is not volatile reads with, and the catalog in which it is bound.
+    pub(super) fn lend_snapshot(&self) -> (Option<OwnReader>, Rc<Catalog>) {
+        let run = self.run;
+        let locking = run.locking.as_ref().map(|it| &it.reads);
+        let catalog = run.lent_catalog.as_ref().unwrap_or(&run.catalog);
+        (
+            run.reader.as_ref().map(|it| it.lend(locking)),
+            catalog.clone(),
+        )
     }
 
     /// For each lock that it has just been given or refused.
@@ -146,7 +158,8 @@ impl Context<'_> {
         let (labels, failure) = (&self.run.plan_context.labels, outcome.as_ref().err());
         let minds_labels =
             labels.are_listed || failure.is_some_and(|it| labels.may_explain(&it.error));
-        if (minds_labels || !self.run.kept.catalog_reads.is_empty())
+        let lists_columns = !self.run.plan_context.listed_tables.is_empty();
+        if (minds_labels || lists_columns || !self.run.kept.catalog_reads.is_empty())
             && !self.run.is_speculative()
             && tells_of_reads(&outcome)
         {
@@ -163,6 +176,10 @@ impl Context<'_> {
         };
         let (catalogs, database) = (&self.executor.catalogs, self.session_state.database_oid);
         let now = catalogs.committed(database, &later).await?;
+        check_columns(&self.run.plan_context, &now)?;
+        if !minds_labels && self.run.kept.catalog_reads.is_empty() {
+            return Ok(());
+        }
         let draft = self.session_state.draft.borrow().clone();
         let (listed, now) = (draft.listed(&self.run.catalog), draft.over(&now));
         let then = listed.as_ref().unwrap_or(&self.run.catalog);

@@ -72,15 +72,27 @@ impl Permitted {
 }
 
 impl Executor {
-    /// For a query that reads from a snapshot which `txn` has left behind. It must be allowed both then and now.
-    pub(super) async fn admit_earlier(
+    /// For a routine's query that is bound in its caller's catalog, which `txn` no longer sees. It must be
+    /// allowed both then and now, and it cannot be planned again.
+    pub(super) async fn admit_lent(
         &self,
         plan: Rc<Plan>,
         session_state: &SessionState,
-        txn: &dyn Txn,
+        txn: &mut dyn Txn,
     ) -> Result<Permitted, Failure> {
-        (session_state.authorize(&plan.permit, Planned::Earlier, &self.catalogs, txn)).await?;
+        let (catalogs, draft) = (&self.catalogs, &session_state.draft);
+        let admission = session_state.authorize(&plan.permit, Planned::Earlier, catalogs, txn);
+        if admission.await? == Admission::PlanAgain {
+            return Err(Failure::concurrent_definition(None));
+        }
         plan.permit.check(plan.permit.catalog())?;
+        if draft.borrow().has_temporary() {
+            (self.admit_beside_temporary(&plan, session_state, txn)).await?;
+        }
+        if let Some(txn) = txn.as_live() {
+            let path = session_state.variables.search_path().into();
+            (catalogs.admit_lent(session_state.database_oid, (&plan, path), draft, txn)).await?;
+        }
         Ok(Permitted::noted(plan, session_state))
     }
 
@@ -126,8 +138,16 @@ impl Executor {
         {
             return Ok(None);
         }
-        (session_state.authorize(&plan.permit, Planned::JustNow, catalogs, txn)).await?;
-        if (session_state.authorize_snapshot(&plan.permit, catalogs, txn)).await?
+        if let Some(txn) = txn.as_live_mut()
+            && may_replan
+            && !plan.plan_context.listed_tables.is_empty()
+            && self.coordinator.likely_catalog() > txn.catalog_epoch()
+            && Box::pin(session_state.follow_added_columns(&plan, catalogs, txn)).await?
+                == Admission::PlanAgain
+        {
+            return Ok(None);
+        }
+        if (session_state.authorize(&plan.permit, Planned::JustNow, catalogs, txn)).await?
             == Admission::PlanAgain
         {
             return Ok(None);

@@ -289,8 +289,8 @@ impl Executor {
                 .next()
                 .is_some()
         });
-        let run = Run::for_upkeep(PlanContext::new(&names.catalog), txn);
         if !tables.is_empty() {
+            let run = Run::for_upkeep(PlanContext::new(&names.catalog), txn);
             let cx = Context::new(self, session_state, &run, txn);
             for it in emptied
                 .iter()
@@ -322,8 +322,10 @@ impl Executor {
                 emptied.first().map(|it| it.table),
             ));
         }
+        // A new run, since the tables have new storage and the snapshot may have moved.
+        let run = Run::for_upkeep(PlanContext::new(&latest.catalog), txn);
         let cx = Context::new(self, session_state, &run, txn);
-        for table in &tables {
+        for table in emptied.iter().map(|it| it.table) {
             cx.end_event(table, TriggerEvent::Truncate, &[]).await?;
         }
         cx.fire_waiting().await.map(|()| tag)

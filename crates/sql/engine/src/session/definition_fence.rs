@@ -8,7 +8,7 @@
 use catalog::{Catalog, Object};
 use catalog_store::{Admission, Catalogs, check_meaning};
 use coordinator::{FenceKind, Interruption, Transaction, TxnError};
-use planner::Plan;
+use planner::{Plan, PlanContext};
 use types::{SqlError, SqlState};
 
 use crate::{Failure, SessionState};
@@ -86,6 +86,28 @@ impl SessionState {
         }
     }
 
+    /// Moves the snapshot if it can, when this coordinator has heard of a column that `plan` would leave out.
+    /// If it cannot, or has not heard, the statement's end [checks for that](check_columns) at its fences.
+    pub(crate) async fn follow_added_columns(
+        &self,
+        plan: &Plan,
+        catalogs: &Catalogs,
+        txn: &mut Transaction,
+    ) -> Result<Admission, Failure> {
+        let epoch = txn.catalog_epoch();
+        // An audit must not fail for a fence, and the statement's end will meet the same outage.
+        if let Ok(Some(later)) = txn.reader().in_epoch_of_fence(FenceKind::Arrival).await
+            && let Ok(now) = catalogs.committed(self.database_oid, &later).await
+            && check_columns(&plan.plan_context, &now).is_err()
+        {
+            self.refresh_across_epochs(catalogs, txn).await?;
+        }
+        Ok(match txn.catalog_epoch() == epoch {
+            true => Admission::Granted,
+            false => Admission::PlanAgain,
+        })
+    }
+
     /// For a statement that could not be bound. Gives back its `failure`, unless it should be bound again.
     pub(crate) async fn excuse_by_fence(
         &self,
@@ -133,6 +155,18 @@ impl SessionState {
         if let Err(failure) = check.await {
             reader.mark_stale(staleness_of(&failure));
         }
+    }
+}
+
+/// Which columns a table has is part of what a `*` or a whole row reads. Fails if such a table has more in `now`.
+pub(crate) fn check_columns(plan_context: &PlanContext, now: &Catalog) -> Result<(), Failure> {
+    let (then, listed) = (&plan_context.catalog, &plan_context.listed_tables);
+    let mut versions = listed
+        .iter()
+        .filter_map(|it| then.table(*it).zip(now.table(*it)));
+    match versions.find(|(then, now)| now.columns.len() > then.columns.len()) {
+        Some((grown, _)) => Err(Failure::concurrent_definition(Some(grown))),
+        None => Ok(()),
     }
 }
 

@@ -62,7 +62,7 @@ impl Context<'_> {
     }
 
     async fn find_entries(&self, table: &Table, index: &Index) -> Result<i64, Failure> {
-        let (reader, mut count) = (self.run.reader()?, 0);
+        let (reader, mut count) = (self.run.own_reader()?, 0);
         let mut rows = TableRows::any(reader, table, None);
         while let Some(rows) = rows.next().await? {
             let entries = rows
@@ -86,7 +86,7 @@ impl Context<'_> {
     }
 
     async fn count_entries(&self, index: &Index) -> Result<i64, Failure> {
-        let (reader, mut count) = (self.run.reader()?, 0);
+        let (reader, mut count) = (self.run.own_reader()?, 0);
         let mut pages = reader.scan(Scan {
             own_writes: reader.own_writes_to(index.id),
             ..Scan::of_columns(KeySpan::table(index.id), [])

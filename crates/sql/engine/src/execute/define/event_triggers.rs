@@ -133,7 +133,8 @@ impl Executor {
         let _ending = Ending(occasions);
         for trigger in &triggers {
             // As for any trigger, whoever fires it needs no right to execute its function.
-            let run = Run::for_upkeep(PlanContext::new(catalog), txn);
+            let mut run = Run::for_upkeep(PlanContext::new(catalog), txn);
+            run.lent_catalog = Some(self.names(session_state, txn).await?.catalog);
             let cx = Context::new(self, session_state, &run, txn);
             Box::pin(cx.call_event_trigger(trigger.function)).await?;
         }

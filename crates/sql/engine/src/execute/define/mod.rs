@@ -67,9 +67,8 @@ impl Executor {
             change_log::log_truncation(truncate, &settled, &session_state.draft, author.txn)
                 .await?;
         }
+        (self.work_on_rows(&mut settled, session_state, &mut author)).await?;
         let alteration = &mut settled.alteration;
-        self.work_on_rows(alteration, session_state, author.txn)
-            .await?;
         alteration.notices.drain(..).for_each(|it| sink.notice(it));
         alteration
             .warnings

@@ -224,9 +224,8 @@ impl Executor {
         let request = request(Step::Renew(renewal), session_state);
         let mut settled = author.settle(&request).await?;
         change_log::log_definitions(&settled, &session_state.draft, author.txn).await?;
-        let alteration = &mut settled.alteration;
-        (self.work_on_rows(alteration, session_state, author.txn)).await?;
-        for warning in alteration.warnings.drain(..) {
+        (self.work_on_rows(&mut settled, session_state, author)).await?;
+        for warning in settled.alteration.warnings.drain(..) {
             tracing::warn!(
                 database = session_state.database_oid.0,
                 "{}",

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use base::{Key, KeySpan};
 use binder::definition::{Alteration, Work};
 use catalog::{Catalog, Index, IndexState, Object, Oid, Relation, Sequence, Source, Table};
-use catalog_store::{Entries, TableRows, duplicate_in};
+use catalog_store::{Author, Entries, Settled, TableRows, duplicate_in};
 use coordinator::{Change, Lot, Reader, Transaction, TxnError};
 use planner::{PlanContext, Target};
 use types::{SqlError, SqlState, key};
@@ -20,20 +20,27 @@ const LOTS_INSERTED_AT_ONCE: usize = 4;
 impl Executor {
     pub(super) async fn work_on_rows(
         &self,
-        alteration: &mut Alteration,
+        settled: &mut Settled,
         session_state: &SessionState,
-        txn: &mut Transaction,
+        author: &mut Author<'_>,
     ) -> Result<(), Failure> {
+        if settled.alteration.work.is_empty() {
+            return Ok(());
+        }
+        let mut view = author.view_for_routines(settled).await?;
+        let (alteration, txn) = (&mut settled.alteration, &mut *author.txn);
         for work in std::mem::take(&mut alteration.work) {
             // Whatever the snapshot, it must see what every writer before the gate has left.
             txn.peek().await?;
-            let run = Run::for_upkeep(PlanContext::new(&alteration.catalog), txn);
+            let mut run = Run::for_upkeep(PlanContext::new(&alteration.catalog), txn);
             txn.end_peek();
+            run.lent_catalog = Some(view.catalog.clone());
             let cx = Context::new(self, session_state, &run, txn);
             if let Some(padded) = cx.work(work, alteration).await? {
                 if let Object::Sequence(carried) = &padded {
                     self.store_origin(carried, true, txn).await?;
                 }
+                view.put(padded.clone());
                 Rc::make_mut(&mut alteration.catalog).put(padded);
             }
         }

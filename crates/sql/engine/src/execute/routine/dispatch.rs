@@ -127,7 +127,7 @@ impl<'a> Nest<'a> {
             let mut run = Run::new(plan, parameters, txn);
             run.opener = sponsor;
             if let Some(reader) = &sight {
-                (run.reader, run.callers_shifts) = (reader.clone(), shifts.clone());
+                (run.reader, run.callers_shifts) = (reader.clone().map(Into::into), shifts.clone());
             }
             run.transition_tables = firing.and_then(|it| it.transition_tables.clone());
             run

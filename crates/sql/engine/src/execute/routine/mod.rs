@@ -39,7 +39,7 @@ use std::rc::Rc;
 
 use binder::ValueType;
 use catalog::{Catalog, Oid, Privileges, Routine, RoutineKind, RoutineType};
-use coordinator::{Reader, Transaction, Txn};
+use coordinator::{OwnReader, Transaction, Txn};
 use futures_lite::FutureExt as _;
 use types::{Collation, RoutineCall, SqlError, SqlState, Type, Value, signature};
 
@@ -67,7 +67,7 @@ struct Nest<'a> {
     /// The statement that has called it, unless that is a CALL or a DO.
     caller: Option<&'a Run>,
     /// Present unless it is volatile: the caller's reader, which a speculation lacks, and its catalog.
-    sight: Option<(Option<Reader>, Rc<Catalog>)>,
+    sight: Option<(Option<OwnReader>, Rc<Catalog>)>,
     firing: Option<&'a Firing>,
     may_commit: bool,
     /// Whether it or a caller is in a FOR over a write, whose later rows a COMMIT would store too soon.
@@ -373,10 +373,6 @@ impl Context<'_> {
         if is_volatile {
             self.session_state.effects.note(Effect::CalledVolatile);
         }
-        let reader = || {
-            let reader = self.run.reader.as_ref()?;
-            Some(self.fenced(reader, planner::Purpose::Read).into_owned())
-        };
         let mut txn = self.txn().await;
         (self.run.calling_role).set(Some(self.session_state.variables.actor().current));
         let suspended = txn.as_live_mut().map(Transaction::suspend_statement);
@@ -385,7 +381,7 @@ impl Context<'_> {
             session_state: self.session_state,
             txn: &mut **txn,
             caller: Some(self.run),
-            sight: (!is_volatile).then(|| (reader(), self.run.catalog.clone())),
+            sight: (!is_volatile).then(|| self.lend_snapshot()),
             firing,
             may_commit: false,
             is_looping_over_a_write: false,

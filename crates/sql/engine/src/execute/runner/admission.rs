@@ -71,7 +71,7 @@ impl<S: Runnable> Runner<'_, S> {
                 )
             {
                 // It reads as a cursor does, from a snapshot that its transaction has left behind.
-                let plan = executor.admit_earlier(plan, session_state, txn).await?;
+                let plan = Box::pin(executor.admit_lent(plan, session_state, txn)).await?;
                 break Admitted { plan, parameters };
             }
             let admission =

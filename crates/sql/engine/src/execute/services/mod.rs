@@ -246,7 +246,7 @@ impl Context<'_> {
     ) -> Result<Vec<Value>, Failure> {
         if self.session_state.calls.are_confined() {
             super::routine::confined::check_service(service)?;
-        } else if self.run.reader.as_ref().is_some_and(Reader::is_early) {
+        } else if self.run.reader().is_ok_and(Reader::is_early) {
             return Err(Failure::needs_snapshot());
         } else if self.run.is_speculative() {
             return match service {
@@ -257,9 +257,9 @@ impl Context<'_> {
         }
         let for_all = |value: Value| Ok(vec![value; calls.len()]);
         match service {
-            Service::Snapshot => for_all(bigint(self.run.reader()?.export_snapshot())),
+            Service::Snapshot => for_all(bigint(self.run.own_reader()?.export_snapshot())),
             Service::SnapshotName => {
-                for_all(self.run.reader()?.export_snapshot().to_string().into())
+                for_all(self.run.own_reader()?.export_snapshot().to_string().into())
             }
             Service::TransactionId | Service::AssignedId(_) | Service::XidSnapshot(_) => {
                 for_all(Box::pin(self.tell_of_xids(service)).await?)
@@ -323,7 +323,7 @@ impl Context<'_> {
             _ => (self
                 .executor
                 .coordinator
-                .xid_snapshot(self.run.reader()?, txn.assigned_xid()))
+                .xid_snapshot(self.run.own_reader()?, txn.assigned_xid()))
             .await?
             .into(),
         })

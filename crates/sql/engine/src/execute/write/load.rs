@@ -133,7 +133,7 @@ impl Shared<'_> {
             session_state: self.session_state,
             catalog: &self.run.catalog,
             definer: None,
-            reader: self.run.reader.as_ref(),
+            reader: self.run.own_reader().ok(),
             is_speculative: false,
             catalog_reads: Some(&self.run.kept.catalog_reads),
         }

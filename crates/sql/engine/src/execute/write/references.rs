@@ -137,8 +137,17 @@ impl Context<'_> {
         }
         let child = &departures[0].link.reference.child;
         let today = self.session_state.judge_or(&self.run.catalog);
+        let owner = today.table(child.oid).unwrap_or(child).owner;
+        let past = (self.session_state).past_for(self.session_state.variables.actor().current);
+        // Its routines would read the snapshot with the rights of a role that did not own the table then.
+        if plan_context.reentry.happens
+            && !child.oid.is_temporary()
+            && past.is_some_and(|then| then.table(child.oid).is_none_or(|it| it.owner != owner))
+        {
+            return Err(Failure::concurrent_definition(Some(child)));
+        }
         let mut run = self.run_inside(plan_context).await;
-        run.definer = Some(today.table(child.oid).unwrap_or(child).owner);
+        run.definer = Some(owner);
         let mut txn = self.txn().await;
         let inner = Context::new(self.executor, self.session_state, &run, *txn);
         if !deletes {

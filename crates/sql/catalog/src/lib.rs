@@ -26,6 +26,7 @@ mod extension;
 mod facade;
 mod index;
 mod interpreter;
+mod invariants;
 mod materialized;
 mod meaning;
 mod namespace;

@@ -79,7 +79,11 @@ impl Loaded {
             catalog.set_weight(entry.oid, row.as_deref().map_or(0, weight::of_row));
             let built_in = || Ok(Catalog::founded(database, self.first_locale).object(entry.oid));
             match row.map_or_else(built_in, |row| stored::decode(&row))? {
-                Some(Object::Table(table)) => catalog.put(Rc::unwrap_or_clone(table).into()),
+                Some(Object::Table(table)) => catalog.put(
+                    Rc::unwrap_or_clone(table)
+                        .with_primary_index_mended()
+                        .into(),
+                ),
                 Some(Object::View(mut view)) => {
                     if let Cow::Owned(query) = parser::as_it_was_meant(&view.query) {
                         Rc::make_mut(&mut view).query = query;

@@ -396,6 +396,16 @@ fn contain_effects(nested: &mut Nested) {
 }
 
 impl PlanContext {
+    /// The tables and indexes that it reads, locks or writes, and the partitioned tables that it reads through.
+    pub fn stores(&self) -> impl Iterator<Item = TableId> {
+        let partitioned = self
+            .partitioned
+            .iter()
+            .filter_map(|it| self.catalog.table(it.0));
+        let tables = self.locked.iter().chain(partitioned).map(|it| it.id);
+        tables.chain(self.read.iter().chain(&self.targets).copied())
+    }
+
     /// That of a statement with nothing in it yet.
     pub fn new(catalog: &Rc<Catalog>) -> Self {
         Self {

@@ -66,6 +66,26 @@ pub struct Alteration {
 }
 
 impl Alteration {
+    /// Fails if it would break an invariant of a table that it changes, or of one that refers to such a table.
+    /// That is a bug, but an error loses nothing. A table that is broken already may still be altered or dropped.
+    pub(super) fn check_invariants(&self, before: &Catalog) -> Result<(), types::SqlError> {
+        let after = &self.catalog;
+        let children = self.changed.iter().flat_map(|oid| after.referrers(*oid));
+        let oids = BTreeSet::from_iter(children.map(|it| it.0.oid).chain(self.changed.clone()));
+        for table in oids.into_iter().filter_map(|it| after.table(it)) {
+            if let Some(invariant) = after.find_broken_invariant(table)
+                && (before.table(table.oid))
+                    .is_none_or(|it| before.find_broken_invariant(it).is_none())
+            {
+                let name = &table.name;
+                let message =
+                    format!("this would break an invariant of table \"{name}\": {invariant}");
+                return Err(types::SqlError::internal(message));
+            }
+        }
+        Ok(())
+    }
+
     /// The roles that lose a right by its change to what `claim` guards. A revocation may evict those
     /// even where its author is not in charge, as a mere grantor or a group's admin is not.
     pub fn losers(&self, before: &Catalog, claim: &Claim) -> Vec<Oid> {

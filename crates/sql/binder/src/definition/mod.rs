@@ -148,6 +148,7 @@ pub fn define(step: Step<'_>, circumstances: Circumstances<'_>) -> Bound<Alterat
     editor.hold_indexes_depended_on()?;
     editor.apply_default_acls();
     let mut alteration = editor.finish(revokes);
+    alteration.check_invariants(&circumstances.names.catalog)?;
     authority::require_to_rebuild(&alteration, circumstances.names)?;
     alteration.only_removes = matches!(step, Step::Run(command) if only_removes(command));
     Ok(alteration)

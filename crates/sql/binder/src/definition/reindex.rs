@@ -59,10 +59,10 @@ impl Editor<'_> {
         Ok(())
     }
 
-    /// Does nothing if the index has gone, or is itself still being built.
+    /// Does nothing if the index has gone, has become the primary one, or is itself still being built.
     pub fn declare_twin(&mut self, oid: Oid) -> Bound<()> {
         let (table, index) = match self.catalog().relation(oid) {
-            Some(Relation::Index(table, index)) if index.is_complete() => {
+            Some(Relation::Index(table, index)) if index.is_complete() && index.id != table.id => {
                 (table.clone(), index.clone())
             }
             _ => return Ok(()),
@@ -81,7 +81,8 @@ impl Editor<'_> {
         self.attach_index(table.oid, twin, Some(&name))
     }
 
-    /// Any change to the table since the twin was declared has been made to both alike.
+    /// Any change to the table since the twin was declared has been made to both alike, unless the index has
+    /// become the primary one. That has no storage of its own, so the twin is then only dropped.
     pub fn swap_with_twin(&mut self, oid: Oid, twin: Oid) -> Bound<()> {
         let Some(Relation::Index(table, twin)) = self.catalog().relation(twin) else {
             return Ok(());
@@ -89,7 +90,7 @@ impl Editor<'_> {
         let (table, twin) = (table.clone(), twin.clone());
         self.require_ownership(table.oid)?;
         self.drop_parts(&[Piece::Index(twin.oid).of(table.oid)], Behavior::Restrict)?;
-        if table.index(oid).is_some() {
+        if table.indexes.iter().any(|it| it.oid == oid) {
             self.change_table(table.oid, |_, table| {
                 let index = index_mut(table, oid);
                 *index = Index {

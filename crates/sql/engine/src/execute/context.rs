@@ -47,6 +47,8 @@ pub struct Context<'a> {
 /// What a statement keeps from its start to its end.
 pub struct Run {
     pub catalog: Rc<Catalog>,
+    /// What its transaction now sees, if it writes and one of its routines has run a definition.
+    pub(super) redefined: RefCell<Option<Rc<Catalog>>>,
     pub plan_context: Rc<PlanContext>,
     /// As it began with them.
     pub parameters: Parameters,
@@ -105,6 +107,7 @@ impl Run {
             catalog: plan_context.catalog.clone(),
             reader: live.map(|txn| txn.statement_reader(plan_context.takes_rows)),
             lent_catalog: None,
+            redefined: RefCell::default(),
             plan_context: plan_context.clone(),
             parameters: parameters.clone(),
             callers_shifts: Vec::new(),

@@ -121,6 +121,26 @@ impl Executor {
         }
     }
 
+    /// Has the commit rest on the rights by which a statement writes or defines, and on those of its callers.
+    fn admit_writes(&self, plan: &Plan, session_state: &SessionState) -> Result<(), Failure> {
+        let (catalogs, draft) = (&self.catalogs, &session_state.draft);
+        if !plan.written.is_empty() {
+            (session_state.calls.definitions).refuse_writes(&plan.plan_context)?;
+            let weights = (plan.written.iter()).map(|it| plan.permit.catalog().weight_of(it.oid));
+            if session_state.is_in_block && weights.sum::<usize>() > crate::Memory::FREE_BYTES {
+                catalogs.check_room_to_keep(session_state.login.oid, draft)?;
+            }
+            draft.borrow_mut().rely_on(&plan.permit);
+            draft.borrow_mut().note_write();
+        }
+        if !plan.written.is_empty() || matches!(plan.root, Root::Utility) {
+            for permit in session_state.calls.permits(plan.permit.catalog()) {
+                draft.borrow_mut().note_permit(&permit);
+            }
+        }
+        Ok(())
+    }
+
     /// As [`admit`](Self::admit). `may_replan` is false if the routine must keep to its caller's catalog.
     pub(super) async fn admit_in_routine(
         &self,
@@ -156,19 +176,7 @@ impl Executor {
             Box::pin(self.admit_beside_temporary(&plan, session_state, txn)).await?;
         }
         let path = session_state.variables.search_path().into();
-        if !plan.written.is_empty() {
-            let weights = (plan.written.iter()).map(|it| plan.permit.catalog().weight_of(it.oid));
-            if session_state.is_in_block && weights.sum::<usize>() > crate::Memory::FREE_BYTES {
-                catalogs.check_room_to_keep(session_state.login.oid, draft)?;
-            }
-            draft.borrow_mut().rely_on(&plan.permit);
-            draft.borrow_mut().note_write();
-        }
-        if !plan.written.is_empty() || matches!(plan.root, Root::Utility) {
-            for permit in session_state.calls.permits(plan.permit.catalog()) {
-                draft.borrow_mut().note_permit(&permit);
-            }
-        }
+        self.admit_writes(&plan, session_state)?;
         // A speculation commits only in its own epoch, or is run again unseen. No change need wait for it.
         if let Some(txn) = txn.as_live() {
             let intent = session_state.intent(session_state.is_in_block, txn);

@@ -235,11 +235,6 @@ impl ClientCursor for Cursor {
     }
 }
 
-fn stores_of(plan_context: &planner::PlanContext) -> Vec<TableId> {
-    let locked = plan_context.locked.iter().map(|it| it.id);
-    locked.chain(plan_context.read.iter().copied()).collect()
-}
-
 impl ClientStatement<'_> {
     /// One run of a query that is to be a cursor. Gives its catalog too, unless it has been read whole.
     async fn open(
@@ -275,7 +270,7 @@ impl ClientStatement<'_> {
         }
         let cursor = Cursor {
             parameter_bytes: parameters.iter().map(Value::size_bytes).sum(),
-            ..Cursor::new(columns.clone(), rows, stores_of(&plan.plan_context))
+            ..Cursor::new(columns.clone(), rows, plan.plan_context.stores().collect())
         };
         let catalog = (!is_held).then(|| plan.plan_context.catalog.clone());
         Ok((cursor, catalog))
@@ -379,7 +374,7 @@ impl Session {
             Remainder::Unstarted(it) => (None, Unfetched::Unstarted(it)),
             Remainder::Unread(it) => (Some(it.plan_context().clone()), Unfetched::Streaming(it)),
         };
-        let stores = plan_context.as_deref().map(stores_of).unwrap_or_default();
+        let stores = plan_context.iter().flat_map(|it| it.stores()).collect();
         let catalog = plan_context.map(|it| it.catalog.clone());
         let cursor = self.keep_cursor(Cursor::new(columns, rows, stores), catalog, None);
         self.offer_to_routines(name, &cursor);

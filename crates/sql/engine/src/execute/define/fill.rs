@@ -50,6 +50,7 @@ impl Executor {
         session_state: &SessionState,
         txn: &mut Transaction,
     ) -> Result<u64, Failure> {
+        let _filling = session_state.calls.definitions.begin_fill(table)?;
         let plan = loop {
             let mut names = self.names(session_state, txn).await?;
             let plan = planner::plan(bind(&mut names)?, &names.catalog)?;

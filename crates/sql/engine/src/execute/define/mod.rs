@@ -8,6 +8,7 @@ mod refresh;
 mod reindex;
 mod renewal;
 mod rewrite;
+mod under_way;
 mod validate;
 mod work;
 
@@ -24,6 +25,7 @@ use types::{SqlError, SqlState};
 
 pub use event_triggers::Occasions;
 pub use renewal::Renewals;
+pub use under_way::Definitions;
 
 use super::Executor;
 use crate::{CommandTag, Failure, RowSink, SessionState, variables};
@@ -54,7 +56,8 @@ impl Executor {
             settled = Box::pin(author.settle(&request)).await?;
         }
         refuse_if_checks_are_pending(definition, &settled, session_state)?;
-        in_use::refuse_if_under_a_cursor(definition, &settled, session_state)?;
+        in_use::refuse_if_in_use(definition.tag, &settled, session_state)?;
+        let under_way = session_state.calls.definitions.begin(&settled);
         if let Some(index) = settled.alteration.awaited_index {
             // The build may be waiting for this transaction.
             let name = settled.before.relation(index).map_or("", |it| it.name());
@@ -80,6 +83,7 @@ impl Executor {
             Box::pin(self.refresh(&refresh.name, &settled, session_state, author.txn)).await?;
         }
         author.store(&settled).await?;
+        drop(under_way);
         Box::pin(self.complete(definition, &settled, session_state, txn)).await
     }
 

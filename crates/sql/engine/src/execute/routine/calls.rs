@@ -6,7 +6,8 @@ use std::rc::Rc;
 
 use base::TableId;
 use catalog::{
-    Actor, Catalog, Computed, Extent, Need, Needs, Oid, Permit, Privileges, RoutineKind, Use,
+    Actor, Catalog, Computed, Extent, Need, Needs, Oid, Permit, Privileges, RoutineKind,
+    TriggerTiming, Use,
 };
 use planner::PlanContext;
 use resources::{Budget, HeldBytes, Share};
@@ -25,6 +26,8 @@ const MAX_CURSORS: usize = 1000;
 pub struct Calls {
     /// The events whose triggers are running.
     pub(crate) occasions: crate::execute::define::Occasions,
+    /// The definitions that are waiting for routines.
+    pub(crate) definitions: crate::execute::define::Definitions,
     stack: RefCell<Vec<Call>>,
     /// Whether the client's statement is a transaction by itself, which a procedure may then end.
     is_alone: Cell<bool>,
@@ -69,6 +72,8 @@ struct Call {
     caller: Option<Rc<PlanContext>>,
     /// If it is a trigger's, the table that is being written.
     table: Option<TableId>,
+    /// Whether its caller has written all of its rows, as it has before an AFTER trigger or a foreign key's action.
+    follows_writes: bool,
     /// Who has called which routine, if that took `EXECUTE`.
     executed: Option<(Actor, Oid)>,
     /// Its routine's owner, if that is `SECURITY DEFINER`.
@@ -136,6 +141,8 @@ impl Calls {
         let Self {
             // An event ends with the definition that fires it.
             occasions: _,
+            // Each ends with its own run.
+            definitions: _,
             cursors,
             unnamed_cursors,
             // A statement has its own place in their log. A transaction's end closes them.
@@ -212,6 +219,7 @@ impl Calls {
         stack.push(Call {
             caller: caller.map(|it| it.plan_context.clone()),
             table: firing.map(|it| it.table.id),
+            follows_writes: firing.is_some_and(|it| it.definition().timing == TriggerTiming::After),
             executed: None,
             definer: None,
         });
@@ -219,10 +227,11 @@ impl Calls {
     }
 
     /// For a foreign key's action on `table`. In PostgreSQL that is a trigger, so it counts as one.
-    pub fn enter_action(&self, table: TableId) -> Frame<'_> {
+    pub fn enter_action(&self, caller: &Run, table: TableId) -> Frame<'_> {
         self.stack.borrow_mut().push(Call {
-            caller: None,
+            caller: Some(caller.plan_context.clone()),
             table: Some(table),
+            follows_writes: true,
             executed: None,
             definer: None,
         });
@@ -266,13 +275,16 @@ impl Calls {
             .any(|it| it.table == Some(table) || it.caller.as_ref().is_some_and(writes))
     }
 
+    /// Whether a statement that is waiting for a routine may yet update or delete rows of this table.
+    pub fn may_remove_rows_of(&self, table: TableId) -> bool {
+        let stack = self.stack.borrow();
+        let mut callers = (stack.iter().filter(|it| !it.follows_writes)).flat_map(|it| &it.caller);
+        callers.any(|it| it.takes_rows && it.targets.contains(&table))
+    }
+
     /// Whether a statement that is waiting for a routine, a loop or a cursor reads or writes this table or index.
     pub fn is_using(&self, store: TableId) -> bool {
-        let uses = |it: &Rc<PlanContext>| {
-            it.read.contains(&store)
-                || it.targets.contains(&store)
-                || it.locked.iter().any(|it| it.id == store)
-        };
+        let uses = |it: &Rc<PlanContext>| it.stores().any(|it| it == store);
         (self.stack.borrow().iter())
             .any(|it| it.table == Some(store) || it.caller.as_ref().is_some_and(uses))
             || self.loops.any_query(uses)

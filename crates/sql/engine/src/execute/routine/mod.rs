@@ -397,6 +397,7 @@ impl Context<'_> {
                 .unwrap_or_default(),
         };
         let locks_before = self.session_state.calls.explicit_locks();
+        let definitions_before = self.session_state.calls.definitions.count();
         let mut outcome = match entry {
             Entry::Call(invocation, _) => nest.invoke(invocation).await,
             Entry::Postponed => {
@@ -405,6 +406,11 @@ impl Context<'_> {
         };
         if is_volatile && let Err(failure) = outcome {
             outcome = Err(Box::pin(nest.earliest_failure(failure)).await);
+        }
+        if self.session_state.calls.definitions.count() != definitions_before && outcome.is_ok() {
+            outcome = Box::pin(nest.show_definitions_to(self.run))
+                .await
+                .and(outcome);
         }
         if let Some(postponed) = postponed {
             *postponed = nest.postponed;
@@ -420,6 +426,15 @@ impl Context<'_> {
 }
 
 impl Nest<'_> {
+    /// For a routine that has run a definition. A caller that writes must keep its foreign keys as they now are.
+    async fn show_definitions_to(&self, caller: &Run) -> Result<(), Failure> {
+        if !caller.plan_context.targets.is_empty() {
+            let names = self.executor.names(self.session_state, self.txn).await?;
+            caller.redefined.replace(Some(names.catalog));
+        }
+        Ok(())
+    }
+
     /// The error of one of the caller's rows that have not been sent yet, since those came before `failure`.
     async fn earliest_failure(&mut self, failure: Failure) -> Failure {
         let is_usable = (self.txn.as_live()).is_some_and(|it| it.check_settled().is_ok());

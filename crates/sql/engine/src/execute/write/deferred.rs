@@ -14,10 +14,11 @@ use base::HashMap;
 use catalog::{Catalog, Deferral, Oid, Table};
 use coordinator::Txn;
 use parser::ast::{SetConstraints, Timing};
-use planner::{Link, PlanContext, Reference};
+use planner::{Link, PlanContext};
 use resources::Share;
 use types::SqlError;
 
+use super::present_keys::PresentKeys;
 use crate::execute::firing::Firing;
 use crate::execute::firing_list::FiringList;
 use crate::execute::{Context, Executor, Run};
@@ -219,7 +220,7 @@ impl Context<'_> {
         let (mut lots, mut firings) = (lots.into_iter().peekable(), firings.into_reader());
         let mut due = Queue::default();
         for passed in 0.. {
-            let links = as_now_defined(&self.run.catalog, &lots_at(&mut lots, passed));
+            let links = as_now_defined(&self.run.catalog, &lots_at(&mut lots, passed))?;
             if let Some(lot) = Lot::new(self.defer(links)?, self.executor) {
                 due.add(lot);
             }
@@ -309,7 +310,7 @@ impl Context<'_> {
         let (executor, session_state, mut txn) =
             (self.executor, self.session_state, self.txn().await);
         let catalog = executor.names(session_state, *txn).await?.catalog;
-        let links = as_now_defined(&catalog, &lots);
+        let links = as_now_defined(&catalog, &lots)?;
         drop(lots);
         let run = Run::for_upkeep(PlanContext::new(&catalog), *txn);
         Context::new(executor, session_state, &run, *txn)
@@ -332,23 +333,6 @@ fn lots_at(lots: &mut Peekable<IntoIter<(u64, Rc<Lot>)>>, firings: u64) -> Vec<R
     std::iter::from_fn(|| Some(lots.next_if(|it| it.0 == firings)?.1)).collect()
 }
 
-/// Leaves out the links whose foreign keys have been dropped, and adds those of each partition that has
-/// since been detached from a child.
-fn as_now_defined(catalog: &Rc<Catalog>, lots: &[Rc<Lot>]) -> Vec<Link> {
-    let mut references = HashMap::default();
-    let look_up = |then: &Reference| {
-        let copies = then.copies.iter().filter_map(|it| catalog.constraint(*it));
-        let detached = copies.filter(|(child, it)| !child.inherits(it.oid));
-        let all = catalog.constraint(then.oid).into_iter().chain(detached);
-        Vec::from_iter(
-            all.filter_map(|(child, it)| Reference::new(child, it, catalog).map(Rc::new)),
-        )
-    };
-    let mut renewed = Vec::new();
-    for link in lots.iter().flat_map(|it| &it.links) {
-        let now = (references.entry((link.reference.oid, link.reference.copies.as_slice())))
-            .or_insert_with(|| look_up(&link.reference));
-        renewed.extend(now.iter().map(|it| it.link(link.values.clone(), link.end)));
-    }
-    renewed
+fn as_now_defined(catalog: &Rc<Catalog>, lots: &[Rc<Lot>]) -> Result<Vec<Link>, SqlError> {
+    PresentKeys::new(catalog).links(lots.iter().flat_map(|it| &it.links))
 }

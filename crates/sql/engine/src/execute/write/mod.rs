@@ -21,6 +21,7 @@ mod load;
 mod merge;
 mod moves;
 mod pace;
+mod present_keys;
 mod references;
 mod row;
 mod row_triggers;
@@ -115,7 +116,9 @@ impl Context<'_> {
         };
         if !links.is_empty() {
             let locks = written.drain(written.len() - links.len()..);
-            let missing = (links.into_iter().zip(locks)).filter(|it| it.1 == Written::Unmatched);
+            // After a definition, a parent that was found may be in storage that its table has left.
+            let is_in_doubt = |it: &(_, Written)| it.1 == Written::Unmatched || self.is_redefined();
+            let missing = (links.into_iter().zip(locks)).filter(is_in_doubt);
             self.doubt(missing.map(|(link, _)| link).filter(|it| !it.may_dangle))?;
         }
         for round in later {

@@ -84,32 +84,51 @@ impl Context<'_> {
             if let (ActionOrder::ByPlace, Some(place)) = (order, alike[0].place) {
                 self.run.triggers.borrow_mut().reach(place);
             }
-            let links = || alike.iter().map(|departure| departure.link.clone());
-            match (alike[0].action(), &alike[0].successor) {
-                (ReferentialAction::Restrict, _) => {
-                    self.refuse_children(&links().collect::<Vec<_>>()).await?;
-                }
-                // All at once, lest a child follow its parent to a key that a later one has left.
-                (ReferentialAction::Cascade, Some(_)) => {
-                    self.carry_out(alike).await?;
-                    if alike[0].link.reference.may_leave_a_child_behind() {
-                        self.doubt(links())?;
-                    }
-                }
-                _ => {
-                    for some in alike.chunks(MAX_PARENTS) {
-                        self.carry_out(some).await?;
-                    }
+            self.act_on_alike(alike).await?;
+        }
+        Ok(())
+    }
+
+    /// `alike` are of one foreign key and one kind of change, as the statement's plan had them.
+    async fn act_on_alike(&self, alike: &[Departure]) -> Result<(), Failure> {
+        if !self.is_redefined() {
+            return self.take_action(alike).await;
+        }
+        let mut groups = self.present_departures(alike)?.into_iter();
+        if let Some(first) = groups.next() {
+            Box::pin(self.take_action(&first)).await?;
+        }
+        // The triggers of one action may change the foreign key of the next.
+        for group in groups {
+            Box::pin(self.act_on_alike(&group)).await?;
+        }
+        Ok(())
+    }
+
+    async fn take_action(&self, alike: &[Departure]) -> Result<(), Failure> {
+        let links = || alike.iter().map(|departure| departure.link.clone());
+        match (alike[0].action(), &alike[0].successor) {
+            (ReferentialAction::Restrict, _) => {
+                return self.refuse_children(&links().collect::<Vec<_>>()).await;
+            }
+            // All at once, lest a child follow its parent to a key that a later one has left.
+            (ReferentialAction::Cascade, Some(_)) => {
+                self.carry_out(alike).await?;
+                if alike[0].link.reference.may_leave_a_child_behind() {
+                    self.doubt(links())?;
                 }
             }
-            if alike[0].action() != ReferentialAction::Restrict
-                && self.may_thwart_actions(&alike[0].link.reference.child)
-                && Box::pin(self.with_child(&Vec::from_iter(links())))
-                    .await?
-                    .is_some()
-            {
-                self.doubt(links())?;
+            _ => {
+                for some in alike.chunks(MAX_PARENTS) {
+                    self.carry_out(some).await?;
+                }
             }
+        }
+        if self.is_redefined()
+            || self.may_thwart_actions(&alike[0].link.reference.child)
+                && (Box::pin(self.with_child(&Vec::from_iter(links()))).await?).is_some()
+        {
+            self.doubt(links())?;
         }
         Ok(())
     }
@@ -127,11 +146,15 @@ impl Context<'_> {
     async fn carry_out(&self, departures: &[Departure]) -> Result<(), Failure> {
         let action = planner::action(departures)?;
         let deletes = matches!(action.kind, binder::WriteKind::Delete(_));
-        let (write, plan_context) = planner::lone_write(action, &self.run.catalog)?;
+        let (write, plan_context) = planner::lone_write(action, &self.present_catalog())?;
+        (self.session_state.calls.definitions).refuse_writes(&plan_context)?;
         // As in PostgreSQL, a routine that runs for one parent's child may change those of the next.
         if plan_context.reentry.is_between_rows && departures.len() > 1 && !is_chain(departures) {
             for departure in departures {
-                Box::pin(self.carry_out(from_ref(departure))).await?;
+                match self.is_redefined() {
+                    true => Box::pin(self.act_on_alike(from_ref(departure))).await?,
+                    false => Box::pin(self.carry_out(from_ref(departure))).await?,
+                }
             }
             return Ok(());
         }
@@ -159,9 +182,12 @@ impl Context<'_> {
             }
         }
         run.triggers.swap(&self.run.triggers);
-        let _frame = self.session_state.calls.enter_action(child.id);
+        let _frame = self.session_state.calls.enter_action(self.run, child.id);
         inner.write(&write, &run.parameters, &mut Nowhere).await?;
         run.triggers.swap(&self.run.triggers);
+        if let Some(catalog) = run.redefined.take() {
+            self.run.redefined.replace(Some(catalog));
+        }
         let after_statement = run.after_statement.take();
         if run.plan_context.reentry.happens {
             self.retain(after_statement.bytes)?;
@@ -171,7 +197,8 @@ impl Context<'_> {
     }
 
     /// Fails if a child has the values of one of `links` and no parent does.
-    pub(super) async fn check(&self, mut links: Vec<Link>) -> Result<(), Failure> {
+    pub(super) async fn check(&self, links: Vec<Link>) -> Result<(), Failure> {
+        let mut links = self.present_links(links)?;
         links.sort_by(Link::order);
         links.dedup_by(|a, b| a.order(b).is_eq());
         // Each end first asks what most likely settles it.
@@ -267,12 +294,10 @@ impl Context<'_> {
     /// One of `links`, which are of one foreign key, that a child refers to, and that child's key.
     async fn with_child<'l>(&self, links: &'l [Link]) -> Result<Option<(&'l Link, Key)>, Failure> {
         for links in links.chunks(MAX_PARENTS) {
-            let table = &links[0].reference.child;
-            let router = self.run.catalog.router(table);
-            let (query, plan_context) = planner::lone_query(
-                &planner::any_child(links, router.as_deref()),
-                &self.run.catalog,
-            )?;
+            let (table, catalog) = (&links[0].reference.child, self.present_catalog());
+            let router = catalog.router(table);
+            let (query, plan_context) =
+                planner::lone_query(&planner::any_child(links, router.as_deref()), &catalog)?;
             let row = self.first_row(&query, plan_context).await?;
             if let Some([Value::Integer(place), child @ ..]) = row.as_deref() {
                 let child = match &router {

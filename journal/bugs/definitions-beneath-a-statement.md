@@ -1,0 +1,15 @@
+# A definition changed a table beneath a running statement
+
+Status: mended
+
+**Found by** a tester of migrations (schema-3), and by predicting its siblings from the design (seams-1, seams-2, seams-3).
+
+**How it showed.** `CREATE TABLE AS` kept one row of three, an index had no entries, a unique key had a duplicate, and a cascade emptied an archived partition. In each, a function or a trigger ran a definition while its caller waited.
+
+**Cause.** The guard listed the commands that were harmful, and counted `ALTER TABLE` only against the table that it named. A fill, a rewrite and the other end of a foreign key were not in use at all.
+
+**Fix.** The guard compares catalogs, and lists the differences that are harmless. An outer definition guards all that it will store. Foreign keys are looked up again. See [the decision](../tables-in-use.md).
+
+**Cost.** One comparison of a counter for each call of a routine. Some statements that PostgreSQL allows get `55006`, and the SQL reference lists them.
+
+**Test.** `tests/sql/postgres/beneath_a_statement.slt` and `tests/sql/ledgerline/beneath_a_definition.slt`.

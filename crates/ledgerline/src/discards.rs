@@ -2,13 +2,16 @@
 //!
 //! It is written under another name while the operator is asked, and gets its own, and its last line,
 //! only once it is complete and agreed to.
+//!
+//! A stored row may bear any name that an enum's label has had, and no catalog can be read during a recovery. So
+//! each line also has its labels' ranks, by which they are [renamed](DiscardFile::rename_labels) afterwards.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use base::Timestamp;
+use base::{HashMap, Timestamp};
 use node::{Archive, Discard, Fate};
 use serde_json::{Value, json};
 
@@ -20,6 +23,7 @@ pub struct DiscardFile {
     /// Made only once there is something to list.
     draft: Option<Draft>,
     is_finished: bool,
+    has_labels: bool,
 }
 
 struct Draft {
@@ -37,7 +41,33 @@ impl DiscardFile {
             path,
             draft,
             is_finished,
+            has_labels: false,
         }
+    }
+
+    /// Whether it has been written, and has any value of an enum.
+    pub fn has_labels(&self) -> bool {
+        self.is_finished && self.has_labels
+    }
+
+    /// Gives each label the name that `names` has for its rank. The file is replaced in one step.
+    pub fn rename_labels(&self, names: &HashMap<i64, String>) -> io::Result<()> {
+        let folder = folder_of(&self.path);
+        let draft = tempfile::Builder::new()
+            .suffix(".partial")
+            .tempfile_in(folder)?;
+        let mut draft = BufWriter::new(draft);
+        for text in BufReader::new(File::open(&self.path)?).lines() {
+            let text = text?;
+            match renamed(serde_json::from_str(&text)?, names) {
+                Some(line) => writeln!(draft, "{line}")?,
+                None => writeln!(draft, "{text}")?,
+            }
+        }
+        let draft = draft.into_inner()?;
+        draft.as_file().sync_all()?;
+        draft.persist(&self.path)?;
+        File::open(folder)?.sync_all()
     }
 
     /// Another file may be the only copy of its rows, so this replaces none.
@@ -87,6 +117,7 @@ impl Archive for DiscardFile {
             let is_whole = matches!(discard.fate, Fate::Committed(at) if at <= draft.whole_through);
             let mut line = line(&discard);
             line["whole"] = is_whole.into();
+            self.has_labels |= line.get("ranks").is_some();
             writeln!(draft.file, "{line}")?;
             draft.changes += 1;
             draft.whole += usize::from(is_whole);
@@ -146,6 +177,17 @@ fn line(discard: &Discard) -> Value {
     line["key"] = hex(discard.key.primary_key()).into();
     line["before"] = discard.before.as_deref().map(columns).into();
     line["after"] = discard.after.as_deref().map(columns).into();
+    for (side, row) in [("before", &discard.before), ("after", &discard.after)] {
+        let values = row.as_deref().and_then(|it| types::row::decode(it).ok());
+        for (value, column) in values.into_iter().flatten().zip(1..) {
+            // A `regclass` or its like is a label too, whose number is an OID.
+            if let types::Value::Label(label) = value
+                && label.number > u32::MAX.into()
+            {
+                line["ranks"][side][format!("{column}")] = label.number.to_string().into();
+            }
+        }
+    }
     if let Some(addition) = &discard.addition {
         let terms = addition.terms();
         let terms =
@@ -157,6 +199,18 @@ fn line(discard: &Discard) -> Value {
         }
     }
     line
+}
+
+/// `line` with the `names` of its labels. `None` if it has no labels.
+fn renamed(mut line: Value, names: &HashMap<i64, String>) -> Option<Value> {
+    for (side, ranks) in line.get("ranks")?.as_object()?.clone() {
+        for (column, rank) in ranks.as_object()? {
+            if let Some(name) = names.get(&rank.as_str()?.parse().ok()?) {
+                line[&side][column.parse::<usize>().ok()? - 1] = name.as_str().into();
+            }
+        }
+    }
+    Some(line)
 }
 
 /// Each as PostgreSQL would print it. A row that cannot be read is kept as it is stored.

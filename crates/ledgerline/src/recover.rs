@@ -1,9 +1,10 @@
 //! `ledgerline recover`: says what going on from a last copy may lose, asks, and then does it.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use base::{GroupId, Timestamp};
-use node::{LastCopy, Later, Loss, RecoverError, RecoveryPlan};
+use node::{Admin, LastCopy, Later, Loss, RecoverError, RecoveryPlan};
 
 use crate::admin::Target;
 use crate::discards::{self, DiscardFile, time};
@@ -40,6 +41,12 @@ Timestamps will go on a minute above the latest that any shard has used.
 Commits that only lost nodes had may be gone without a trace.";
 const MAP_LOSSES: &str = "\
 The map will be the newest that any running node has, in memory or on its disk.";
+const OLD_LABELS: &str = "\
+warning: the file of discarded commits could not be given the present names of enums' labels
+a label that has ever been renamed may have an old name there: compare labels by their \"ranks\"";
+/// How long the cluster may take to serve its catalog once a recovery has ended.
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(30);
+const CATALOG_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -77,6 +84,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             false => Later::Discard(&mut file),
         };
         let done = admin.recover(later, confirm).await;
+        rename_labels(&file, &admin).await?;
         // An earlier run may have been killed before it could say so.
         if let Err(RecoverError::NothingLost | RecoverError::NotNeeded(_)) = done
             && let Some((loss, ended)) = admin.last_loss().await
@@ -134,6 +142,28 @@ fn describe_no_known_loss(unproven_after: Option<Timestamp>) -> String {
             time(moment)
         ),
     }
+}
+
+/// Only warns if it cannot, since the recovery itself has ended.
+async fn rename_labels(file: &DiscardFile, admin: &Admin) -> anyhow::Result<()> {
+    if !file.has_labels() {
+        return Ok(());
+    }
+    let read = async {
+        loop {
+            if let Ok(cluster) = admin.access().await
+                && let Some(names) = cluster.label_names().await
+            {
+                return names;
+            }
+            tokio::time::sleep(CATALOG_PAUSE).await;
+        }
+    };
+    let names = tokio::time::timeout(CATALOG_TIMEOUT, read).await;
+    if !names.is_ok_and(|names| file.rename_labels(&names).is_ok()) {
+        say(OLD_LABELS)?;
+    }
+    Ok(())
 }
 
 fn describe_past(loss: Loss, path: &Path) -> String {

@@ -46,6 +46,12 @@ impl Access {
         Ok(survey.status().room)
     }
 
+    /// The name that each label of an enum now has, by its rank. `None` if the catalog cannot be read just now.
+    pub async fn label_names(&self) -> Option<base::HashMap<i64, String>> {
+        let txn = self.coordinator.begin().await.ok()?;
+        engine::label_names(&txn.reader()).await.ok()
+    }
+
     /// What forced recoveries have decided, up to that of `generation` at least.
     pub async fn incarnation_since(
         &self,

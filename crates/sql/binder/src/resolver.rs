@@ -171,6 +171,14 @@ impl Resolver {
         (0..names.len()).filter(|it| names[*it].is_some()).collect()
     }
 
+    /// Gives the columns of a view's facade their domains' defaults and checks.
+    pub fn settle_domains(&self, facade: &mut Rc<catalog::Table>) {
+        for column in &facade.columns {
+            self.types(column.ty, column.modifier);
+        }
+        self.names.catalog.settle_domains(facade);
+    }
+
     pub fn field_guards(&self, ty: Type) -> Vec<Expr> {
         self.types(ty, None).field_guards(ty)
     }

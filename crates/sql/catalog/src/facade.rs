@@ -1,7 +1,8 @@
 //! A view's *facade*: a table with its OID and its columns, which holds its triggers and its rules.
 //!
 //! It has no key and no rows, and is no object by itself. Through it, whatever defines, shows or fires
-//! the triggers of a table serves for those of a view.
+//! the triggers of a table serves for those of a view. Its columns store no copy of their domains: a write
+//! [settles](Catalog::settle_domains) those as it is bound.
 
 use std::rc::Rc;
 
@@ -47,13 +48,10 @@ impl Table {
         self.key.is_empty()
     }
 
-    pub fn has_trigger_instead_of(
-        &self,
-        event: TriggerEvent,
-        role: crate::ReplicationRole,
-    ) -> bool {
-        self.triggers_on(event, &[], role)
-            .any(|it| it.timing == TriggerTiming::InsteadOf)
+    /// Whether it has such a trigger, even one that does not fire.
+    pub fn has_trigger_instead_of(&self, event: TriggerEvent) -> bool {
+        (self.triggers.iter())
+            .any(|it| it.timing == TriggerTiming::InsteadOf && it.events.contains(&event))
     }
 }
 

@@ -22,6 +22,7 @@ mod column;
 mod constraint;
 mod entry;
 mod event_trigger;
+mod expressions;
 mod extension;
 mod facade;
 mod index;

@@ -228,6 +228,17 @@ impl Catalog {
         };
         Some(self.constrain(default, ty, modifier))
     }
+
+    /// Gives each column of a table, or of a view's facade, its [`Column::domain_default`](crate::Column).
+    pub fn settle_domains(&self, table: &mut std::rc::Rc<crate::Table>) {
+        for at in 0..table.columns.len() {
+            let column = &table.columns[at];
+            let default = self.domain_default(column.ty, column.modifier);
+            if default != column.domain_default {
+                std::rc::Rc::make_mut(table).columns[at].domain_default = default;
+            }
+        }
+    }
 }
 
 impl Domain {

@@ -70,7 +70,7 @@ impl Editor<'_> {
             (Kind::Index, _) => self.alter_index(oid, action),
             (Kind::Domain | Kind::Type, Action::Rename(name)) => self
                 .relocate(oid, None, Some(name))
-                .and_then(|()| self.renew_guards(oid)),
+                .and_then(|()| self.renew_copies_of(oid)),
             (_, Action::Rename(name)) => self.relocate(oid, None, Some(name)),
             (_, Action::SetSchema(schema)) => {
                 self.relocate(oid, Some(self.schema_named(schema)?), None)

@@ -1,11 +1,9 @@
 //! CREATE DOMAIN and ALTER DOMAIN.
 //!
 //! A domain's constraints are copied, as guards, into each expression that makes one of its values,
-//! so that shards can keep them. A change to them is therefore a change to every stored copy.
+//! so that shards can keep them. A change to them is therefore a change to every [stored copy](super::copies).
 
-use std::rc::Rc;
-
-use catalog::{Column, Constraint, Domain, Form, Guards, Oid, Rule, Table, UserType};
+use catalog::{Column, Constraint, Domain, Form, Oid, Rule, UserType};
 use parser::ast::QualifiedName;
 use parser::ast::definition::{
     self as ast, Action, ColumnAction, ColumnDefinition, ColumnSource, ConstraintKind,
@@ -162,7 +160,7 @@ impl Editor<'_> {
             form: Form::Domain(domain),
             ..named
         });
-        self.renew_guards(oid)?;
+        self.renew_copies_of(oid)?;
         unproven.map_or(Ok(()), |guard| self.prove(oid, &guard))
     }
 
@@ -179,37 +177,6 @@ impl Editor<'_> {
         }
         self.put(named);
         Ok(())
-    }
-
-    /// Brings every stored copy of a domain's guards and default up to date.
-    pub fn renew_guards(&mut self, domain: Oid) -> Bound<()> {
-        let catalog = self.names.catalog.clone();
-        let mut outcome = Ok(());
-        self.revise_expressions(|it| {
-            if outcome.is_ok() {
-                outcome = renew(&catalog, domain, it, &mut 0);
-            }
-        });
-        outcome?;
-        for table in self.names.catalog.clone().tables() {
-            let mut settled = table.clone();
-            self.settle_domains(&mut settled);
-            if !Rc::ptr_eq(&settled, table) {
-                self.put(Table::clone(&settled));
-            }
-        }
-        Ok(())
-    }
-
-    /// Gives each of a table's columns its [`Column::domain_default`].
-    pub fn settle_domains(&self, table: &mut Rc<Table>) {
-        for at in 0..table.columns.len() {
-            let column = &table.columns[at];
-            let default = self.catalog().domain_default(column.ty, column.modifier);
-            if default != column.domain_default {
-                Rc::make_mut(table).columns[at].domain_default = default;
-            }
-        }
     }
 
     /// Has every stored value of a domain checked by `guard`.
@@ -240,54 +207,6 @@ impl Editor<'_> {
             }
         }
         Ok(())
-    }
-}
-
-/// Less than `expr` takes in a stored definition.
-fn least_stored_bytes(expr: &Expr) -> usize {
-    match expr {
-        Expr::Apply(_, operands) => {
-            let own = r#"{"Apply":{"operation":"","operand_count":0}}"#.len();
-            own + operands.iter().map(least_stored_bytes).sum::<usize>()
-        }
-        _ => r#"{"Column":0}"#.len(),
-    }
-}
-
-/// Each cast gets a copy of the checks, which may be full of such casts. So this stops as soon as
-/// `copied_bytes` are more than could be stored.
-fn renew(
-    catalog: &catalog::Catalog,
-    domain: Oid,
-    expr: &mut Expr,
-    copied_bytes: &mut usize,
-) -> Bound<()> {
-    let is_marked = expr.is_marked_as_of_its_domain();
-    match expr {
-        Expr::Apply(Operation::Guarded(ty, modifier), operands)
-            if catalog.types_within(*ty, Some(*modifier)).contains(&domain) =>
-        {
-            operands.truncate(1 + usize::from(is_marked));
-            renew(catalog, domain, &mut operands[0], copied_bytes)?;
-            operands.extend(match modifier.as_domain() {
-                Some(_) if is_marked => {
-                    catalog.some_guards(Guards::Validated, (*ty, Some(*modifier)))
-                }
-                Some(_) => catalog.guards(*ty, Some(*modifier)),
-                None => catalog.field_guards(*ty),
-            });
-            *copied_bytes += operands[1..].iter().map(least_stored_bytes).sum::<usize>();
-            if *copied_bytes <= types::row::MAX_BYTES {
-                return Ok(());
-            }
-            let message =
-                "a definition would be too large, with a domain's checks at each cast to it";
-            refuse(SqlState::PROGRAM_LIMIT_EXCEEDED, message.to_owned())
-        }
-        Expr::Apply(_, operands) => operands
-            .iter_mut()
-            .try_for_each(|it| renew(catalog, domain, it, copied_bytes)),
-        _ => Ok(()),
     }
 }
 

@@ -129,7 +129,7 @@ impl Editor<'_> {
                 _ => unreachable!("a type has no other pieces"),
             }
             self.put(named);
-            self.renew_guards(object)?;
+            self.renew_copies_of(object)?;
         }
         Ok(())
     }

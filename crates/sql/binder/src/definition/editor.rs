@@ -102,7 +102,7 @@ impl<'a> Editor<'a> {
     pub fn put(&mut self, object: impl Into<Object>) {
         let mut object = object.into();
         match &mut object {
-            Object::Table(table) => self.settle_domains(table),
+            Object::Table(table) => self.catalog().settle_domains(table),
             Object::View(view) if view.facade.is_some() => {
                 let facade = view.to_facade();
                 Rc::make_mut(view).set_facade(facade);

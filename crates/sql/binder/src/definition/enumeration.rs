@@ -3,19 +3,16 @@
 //! A stored value is a label's rank and its name. Ranks never change, so adding a label touches no
 //! row. Nor does [renaming one](super::stored_labels), as a rule.
 
-use std::sync::Arc;
-
-use catalog::{Form, IndexState, Label, Oid, Rule, Source, Table, UserType};
+use catalog::{Form, Label, Oid, UserType};
 use parser::ast::QualifiedName;
 use parser::ast::definition::LabelPlace;
-use types::{Array, Expr, Operation, SqlError, SqlState, Type, Value};
+use types::{SqlError, SqlState, Type, Value};
 
 use super::editor::Editor;
 use super::naming::MAX_NAME_BYTES;
 use super::refuse;
 use super::stored_labels::Rename;
 use crate::Bound;
-use crate::type_name::labels_of;
 
 /// Room for 32,000 labels, and for some forty in turn to be put between the last two. Ranks start
 /// from their enum's `Oid`, which tells them from any other enum's.
@@ -62,59 +59,8 @@ impl Editor<'_> {
     pub fn add_label(&mut self, oid: Oid, name: &str, place: &LabelPlace) -> Bound<()> {
         let mut enumeration = self.user_type(oid);
         self.insert_label(&mut enumeration, name, place)?;
-        self.put(enumeration.clone());
-        self.relist_labels(&enumeration)
-    }
-
-    /// Brings every stored copy of an enum's list of labels up to date.
-    pub(super) fn relist_labels(&mut self, enumeration: &UserType) -> Bound<()> {
-        let labels = Arc::new(labels_of(enumeration)?);
-        self.revise_expressions(|it| relist(it, &labels));
-        Ok(())
-    }
-
-    /// Edits the expressions that tables, domains and routines keep. An index whose own are changed is built again.
-    pub fn revise_expressions(&mut self, mut revise: impl FnMut(&mut Expr)) {
-        for old in self.names.catalog.clone().user_types() {
-            let Some(mut domain) = old.domain().cloned() else {
-                continue;
-            };
-            domain.default.iter_mut().for_each(&mut revise);
-            for_each_condition(&mut domain.constraints, &mut revise);
-            if Some(&domain) != old.domain() {
-                self.put(UserType {
-                    form: Form::Domain(domain),
-                    ..UserType::clone(old)
-                });
-            }
-        }
-        for old in self.names.catalog.clone().routines() {
-            let mut parameters = old.parameters.clone();
-            let defaults = parameters.iter_mut().flat_map(|it| &mut it.default);
-            defaults.for_each(|it| revise(&mut it.0));
-            if parameters != old.parameters {
-                self.put(catalog::Routine {
-                    parameters,
-                    ..catalog::Routine::clone(old)
-                });
-            }
-        }
-        for table in self.names.catalog.clone().tables() {
-            let mut revised = Table::clone(table);
-            for_each_expression(&mut revised, &mut revise);
-            if revised == **table {
-                continue;
-            }
-            for (index, old) in revised.indexes.iter_mut().zip(&table.indexes) {
-                // A domain's checks change no entry, and as in PostgreSQL they apply only to new ones.
-                let keeps_entries = old.state == IndexState::Ready
-                    && index.without_guards() == old.without_guards();
-                if index != old && !keeps_entries {
-                    (index.id, index.state) = (self.new_storage(table.schema), IndexState::Ready);
-                }
-            }
-            self.put(revised);
-        }
+        self.put(enumeration);
+        self.renew_copies_of(oid)
     }
 
     fn insert_label(
@@ -171,7 +117,7 @@ impl Editor<'_> {
         let (number, name) = (enumeration.labels[at].rank, to.into());
         let label = Value::Label(types::Label { number, name });
         self.put(enumeration);
-        self.revise_expressions(|it| relabel(it, &label));
+        self.renew_copies_of(oid)?;
         self.respell_label_in_texts(oid, &label)?;
         let rename = Rename {
             ty: Type::Enum(oid.0),
@@ -195,43 +141,6 @@ pub fn named_by(what: &str, kind: &str, name: &str) -> SqlError {
     ))
 }
 
-fn for_each_condition(constraints: &mut [catalog::Constraint], mut visit: impl FnMut(&mut Expr)) {
-    for constraint in constraints {
-        if let Rule::Check(condition) = &mut constraint.rule {
-            visit(condition);
-        }
-    }
-}
-
-fn for_each_expression(table: &mut Table, mut visit: impl FnMut(&mut Expr)) {
-    for column in &mut table.columns {
-        column.domain_default.iter_mut().for_each(&mut visit);
-        if let Source::Default(value) | Source::Generated(value) = &mut column.source {
-            visit(value);
-        }
-    }
-    for_each_condition(&mut table.constraints, &mut visit);
-    let conditions = table.triggers.iter_mut().flat_map(|it| &mut it.condition);
-    let of_rules = table
-        .rewrite_rules
-        .iter_mut()
-        .flat_map(|it| &mut it.condition);
-    conditions.chain(of_rules).for_each(&mut visit);
-    for index in &mut table.indexes {
-        let keys = index.keys.iter_mut().map(|key| &mut key.value);
-        keys.chain(&mut index.predicate).for_each(&mut visit);
-    }
-}
-
-/// Spells `label` anew wherever `expr` has it.
-fn relabel(expr: &mut Expr, label: &Value) {
-    match expr {
-        Expr::Constant(value) => *value = relabelled(value, label),
-        Expr::Apply(_, operands) => operands.iter_mut().for_each(|it| relabel(it, label)),
-        _ => {}
-    }
-}
-
 /// Labels are equal if their ranks are, whatever their names.
 pub(super) fn relabelled(value: &Value, label: &Value) -> Value {
     match value {
@@ -242,24 +151,6 @@ pub(super) fn relabelled(value: &Value, label: &Value) -> Value {
         _ if value == label => label.clone(),
         _ => value.clone(),
     }
-}
-
-/// Brings an enum's list of labels up to date in each call to which the binder gave it.
-fn relist(expr: &mut Expr, labels: &Arc<Array>) {
-    let Expr::Apply(operation, operands) = expr else {
-        return;
-    };
-    let list = match *operation {
-        Operation::Function(function, _) if function.needs_labels() => operands.last_mut(),
-        Operation::Function(function, _) if function.name() == "enum_in" => operands.get_mut(1),
-        _ => None,
-    };
-    if let Some(Expr::Constant(Value::Array(list))) = list
-        && list.ty() == labels.ty()
-    {
-        *list = labels.clone();
-    }
-    operands.iter_mut().for_each(|it| relist(it, labels));
 }
 
 fn place_of(enumeration: &UserType, name: &str) -> Bound<usize> {

@@ -176,7 +176,6 @@ impl Editor<'_> {
     ) -> Bound<T> {
         let mut inputs = Inputs::new(&[], Inference::FirstUse);
         let mut scope = Scope::new(&self.names, &mut inputs);
-        scope.marks_omissions = true;
         scope.enter(Clause::Stored(place));
         if let Some(table) = table {
             scope.add_table(&Rc::new(table.clone()), None);

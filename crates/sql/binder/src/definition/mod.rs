@@ -13,6 +13,7 @@ mod column;
 mod comment;
 mod composite;
 mod constraint;
+mod copies;
 mod default_acl;
 mod dependency;
 mod domain;

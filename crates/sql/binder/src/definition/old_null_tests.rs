@@ -31,9 +31,12 @@ pub fn has_old_null_tests(catalog: &Rc<Catalog>, object: &Object) -> bool {
 }
 
 impl Editor<'_> {
-    pub(super) fn renew_null_tests(&mut self) {
+    pub(super) fn renew_null_tests(&mut self) -> crate::Bound<()> {
         let catalog = self.names.catalog.clone();
-        self.revise_expressions(|it| renew(it, &catalog));
+        self.revise_expressions(|it| {
+            renew(it, &catalog);
+            Ok(())
+        })
     }
 }
 

@@ -81,7 +81,7 @@ impl Editor<'_> {
                 Some(Object::Routine(routine)) => self.renew_routine(&routine)?,
                 Some(Object::UserType(it)) if let Some(new) = renewed_domain(&it, &catalog) => {
                     self.put(new);
-                    self.renew_guards(oid)?;
+                    self.renew_copies_of(oid)?;
                 }
                 _ => {}
             },
@@ -89,7 +89,7 @@ impl Editor<'_> {
                 self.change_table(oid, |_, table| table.is_renewed = true);
             }
             Renewal::Finish(_) => {}
-            Renewal::NullTests => self.renew_null_tests(),
+            Renewal::NullTests => self.renew_null_tests()?,
         }
         Ok(())
     }

@@ -1,17 +1,16 @@
 //! One session's temporary objects, apart from any catalog, and the permanent objects that they rest on.
 //!
 //! Other sessions cannot see them, and go on changing the catalog. Three rules keep the two in step:
-//! - A change that would need their rows or their texts rewritten is refused. The session has published
+//! - A change that would need their rows checked or rewritten, or their texts rewritten, is refused. The session has published
 //!   its [`Ground`]s, by which any other can tell.
 //! - A drop that cascades is allowed. Whatever depended on the dropped part is left out, as if the cascade
-//!   had reached it.
-//! - Any other change is harmless. The copies of labels and of domains' checks in their expressions are
-//!   brought up to date.
+//!   had reached it. But it is refused if it would take a table's key, and with that all of its rows.
+//! - Any other change is harmless. The [copies](super::copies) in their expressions are brought up to date.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use catalog::{Catalog, Column, Form, Namespace, Object, Oid, Table};
+use catalog::{Catalog, Column, Namespace, Object, Oid, Table};
 use serde::{Deserialize, Serialize};
 use types::{SqlError, SqlState};
 
@@ -36,6 +35,9 @@ pub struct Ground {
     is_stored: bool,
     /// Whether a view's text may spell the object's name.
     is_spelled: bool,
+    /// Whether a table would go with it, since a column that the table cannot be read without depends on it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    bears_a_table: bool,
 }
 
 /// What a change has done to a [`Ground`].
@@ -149,12 +151,11 @@ impl Editor<'_> {
             let _kept_if_too_deep = self.remove_part(part);
         }
         let stored = self.names.catalog.clone();
-        for named in changed.iter().filter_map(|it| stored.user_type(it.oid())) {
-            let _kept_if_too_deep = match named.form {
-                Form::Enum => self.relist_labels(named),
-                Form::Domain(_) => self.renew_guards(named.oid),
-                Form::Composite(_) => Ok(()),
-            };
+        for copied in changed
+            .iter()
+            .filter(|it| matches!(it, Object::UserType(_) | Object::Routine(_)))
+        {
+            let _kept_if_too_deep = self.renew_copies_of(copied.oid());
         }
         // A new label changes no entry, so no index needs the new storage that it has been given.
         let tables = stored.temporary_objects().map(Object::oid);
@@ -177,10 +178,16 @@ fn grounds_of(object: &Object, catalog: &Catalog) -> Vec<(Part, Ground)> {
             .flat_map(|it| it.rows.iter().flatten())
             .map(|it| it.owner),
     );
+    let columns = catalog
+        .table(object.oid())
+        .into_iter()
+        .flat_map(|it| it.visible_columns());
+    stored.extend(columns.flat_map(|(_, it)| within((it.ty, it.modifier))));
     let ground = |part: Part| Ground {
         part,
         is_stored: part.piece == Piece::Whole && stored.contains(&part.object),
         is_spelled: view.is_some_and(|it| it.mentions.contains(&part.object)),
+        bears_a_table: false,
     };
     let mut all = Vec::new();
     for it in dependencies(catalog, object) {
@@ -205,6 +212,9 @@ fn grounds_of(object: &Object, catalog: &Catalog) -> Vec<(Part, Ground)> {
             .into_iter()
             .flat_map(within);
         all.extend(inner.map(|oid| (it.of, ground(Part::whole(oid)))));
+    }
+    for (dependent, ground) in &mut all {
+        ground.bears_a_table = with_its_key(*dependent, catalog) != *dependent;
     }
     all
 }
@@ -232,8 +242,16 @@ impl Ground {
         if self.fate(&then, Some(then.clone())) != Fate::Kept {
             return Ok(());
         }
-        let (state, verb) = match self.fate(&then, alteration.catalog.object(oid)) {
+        let (after, now) = (&alteration.catalog, alteration.catalog.object(oid));
+        let has_database = after.cluster().database(after.database()).is_some();
+        let (state, verb) = match self.fate(&then, now.clone()) {
+            Fate::Kept if self.is_stored && now.is_some_and(|now| is_stricter(&then, &now)) => {
+                (SqlState::OBJECT_IN_USE, "alter")
+            }
             Fate::Kept => return Ok(()),
+            Fate::Dropped if alteration.cascades && self.bears_a_table && has_database => {
+                (SqlState::OBJECT_IN_USE, "drop")
+            }
             Fate::Dropped if alteration.cascades => return Ok(()),
             Fate::Dropped => (
                 SqlState::DEPENDENT_OBJECTS_STILL_EXIST,
@@ -249,8 +267,7 @@ impl Ground {
         let message = format!(
             "cannot {verb} {kind} {name} because a temporary object of another session depends on it"
         );
-        let hint =
-            "Have that session drop it, or end that session. A drop with CASCADE is allowed.";
+        let hint = "Have that session drop it, or end that session. A drop with CASCADE is allowed, unless it would take a temporary table's key.";
         Err(SqlError::new(state, message).with_hint(hint))
     }
 
@@ -302,6 +319,18 @@ impl Ground {
             false => Fate::Changed,
         }
     }
+}
+
+/// Whether a domain now vouches for something that it did not, which its stored values would have to be checked for.
+fn is_stricter(then: &Object, now: &Object) -> bool {
+    let (Object::UserType(then), Object::UserType(now)) = (then, now) else {
+        return false;
+    };
+    then.domain().zip(now.domain()).is_some_and(|(then, now)| {
+        let was_proven = |oid| (then.constraints.iter()).any(|it| it.oid == oid && it.is_validated);
+        now.is_not_null && !then.is_not_null
+            || (now.constraints.iter()).any(|it| it.is_validated && !was_proven(it.oid))
+    })
 }
 
 /// All that a stored composite value knows of one of its fields.

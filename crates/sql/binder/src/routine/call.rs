@@ -317,10 +317,10 @@ impl Scope<'_> {
         parameter: &Parameter,
         (ty, domain): FullType,
     ) -> Bound<Expr> {
+        // A stored call marks what it leaves out, so that the copy can follow its routine.
+        let is_stored = matches!(self.clause(), crate::scope::Clause::Stored(_));
         let value = match &parameter.default {
-            Some((default, Some(from))) if self.marks_omissions => {
-                Typed::new(default.clone(), *from)
-            }
+            Some((default, Some(from))) if is_stored => Typed::new(default.clone(), *from),
             Some((default, Some(from))) => Typed::new(default.unmarked(), *from),
             Some((default, None)) => Typed::unknown(default.clone()),
             None => unreachable!("the reading has been found to fit"),
@@ -330,7 +330,7 @@ impl Scope<'_> {
         if domain.is_some() {
             value = self.fit_argument(Typed::new(value, ty), parameter, (ty, domain))?;
         }
-        Ok(match self.marks_omissions {
+        Ok(match is_stored {
             true => Expr::Apply(Operation::Omitted, vec![value]),
             false => value,
         })

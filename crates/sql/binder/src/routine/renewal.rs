@@ -57,7 +57,7 @@ fn bound_again(
     let names = plain_names(catalog);
     let mut inputs = Inputs::new(&[], Inference::FirstUse);
     let mut scope = Scope::new(&names, &mut inputs);
-    (scope.marks_omissions, scope.subject) = (true, subject.cloned());
+    scope.subject = subject.cloned();
     scope.enter(Clause::Stored("index expressions"));
     scope.add_table(table, None);
     let written = parser::parse_expression(&Mirror::new(names.clone()).spell(table, expr, ty));

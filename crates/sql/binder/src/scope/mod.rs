@@ -122,8 +122,6 @@ pub struct Scope<'a> {
     pub looked_up_by: Option<catalog::Oid>,
     /// Present if the text is being bound in order to be printed.
     pub choices: Option<Box<crate::explicit::Choices>>,
-    /// Whether it marks each argument that a call leaves out as [`Omitted`](types::Operation::Omitted).
-    pub marks_omissions: bool,
     /// How many unrepeatable calls the innermost expression being bound has so far, counting those
     /// of its operands. See [`crate::once`].
     pub written_calls: usize,
@@ -156,7 +154,6 @@ impl<'a> Scope<'a> {
             made_with: None,
             looked_up_by: None,
             choices: None,
-            marks_omissions: false,
             written_calls: 0,
             needs: Needs::default(),
             mentions: RefCell::default(),

@@ -4,11 +4,12 @@ use std::rc::Rc;
 
 use catalog::TriggerEvent;
 use parser::ast::With;
-use types::{Expr, Operation, SqlError, SqlState};
+use types::{Expr, Operation, SqlError, SqlState, Value};
 
-use super::{Described, Write, WriteKind};
+use super::{Described, Insertion, Write, WriteKind};
 use crate::Bound;
 use crate::algebra::Relation;
+use crate::definition::columns_read;
 use crate::query::replace;
 
 /// Narrows a write to the rows that no rule of its table turns away. `with` is that of its statement.
@@ -73,7 +74,7 @@ fn narrow(
         None => {
             // No statement is left to fire any.
             Rc::make_mut(table).triggers.clear();
-            keep_only(Expr::Constant(false.into()), kind);
+            keep_none(kind);
         }
     }
     Ok(())
@@ -85,6 +86,59 @@ fn is_not_true(condition: &Expr) -> Expr {
         vec![condition.unmarked(), Expr::Constant(false.into())],
     );
     Expr::Apply(Operation::Not, vec![holds])
+}
+
+/// Puts an empty source in place of the write's own, so that nothing in that is evaluated.
+fn keep_none(kind: &mut WriteKind) {
+    let never = Some(Expr::Constant(false.into()));
+    match kind {
+        WriteKind::Insert(insertion) => {
+            let nulls = vec![Expr::Constant(Value::Null); insertion.given.width()];
+            insertion.given = Relation::Values(vec![nulls]).filter(never);
+        }
+        WriteKind::Update(choice, _) | WriteKind::Delete(choice) => choice.filter = never,
+        WriteKind::Merge(..) => unreachable!("it has been refused"),
+    }
+}
+
+/// Has an insert test each row before it works out any value that `condition` does not read. As in PostgreSQL,
+/// a row that is turned away then draws no default, and a lone row of `VALUES` calls nothing.
+fn test_before_completing(mut condition: Expr, insertion: &mut Insertion) {
+    let mut given = std::mem::replace(&mut insertion.given, Relation::unit());
+    let whole = (0..insertion.completion.len()).map(Expr::Column).collect();
+    let mut values = std::mem::replace(&mut insertion.completion, whole);
+    if let Relation::Values(rows) = &given
+        && let [row] = &rows[..]
+        && is_each_read_once(&values, row.len())
+    {
+        for value in &mut values {
+            replace(value, &mut |part| match part {
+                Expr::Column(at) => Some(row[*at].clone()),
+                _ => None,
+            });
+        }
+        given = Relation::unit();
+    }
+    let (mut early, tested) = (
+        Vec::from_iter((0..given.width()).map(Expr::Column)),
+        columns_read(&condition),
+    );
+    for &at in &tested {
+        let place = Expr::Column(early.len());
+        early.push(std::mem::replace(&mut values[at], place));
+    }
+    replace(&mut condition, &mut |part| match part {
+        Expr::Column(at) => Some(values[*at].clone()),
+        _ => None,
+    });
+    insertion.given = given.project(early).filter(Some(condition)).project(values);
+}
+
+/// Whether none of a row's `width` columns is read twice by `values`, so that each can be worked out in place.
+fn is_each_read_once(values: &[Expr], width: usize) -> bool {
+    let mut counts = vec![0; width];
+    (values.iter()).for_each(|it| it.each_column(&mut |at| counts[at] += 1));
+    counts.iter().all(|count| *count <= 1)
 }
 
 /// `condition` reads the old row and the new as a rule's does.
@@ -99,13 +153,7 @@ fn keep_only(mut condition: Expr, kind: &mut WriteKind) {
         Some(assigned.map_or(Expr::Column(at / 2), |it| it.value.clone()))
     });
     match kind {
-        WriteKind::Insert(insertion) => {
-            let whole = (0..insertion.completion.len()).map(Expr::Column).collect();
-            let given = std::mem::replace(&mut insertion.given, Relation::unit());
-            insertion.given = given
-                .project(std::mem::replace(&mut insertion.completion, whole))
-                .filter(Some(condition));
-        }
+        WriteKind::Insert(insertion) => test_before_completing(condition, insertion),
         WriteKind::Update(choice, _) | WriteKind::Delete(choice) => {
             choice.filter = Expr::all(Vec::from_iter(
                 choice.filter.take().into_iter().chain([condition]),

@@ -50,7 +50,8 @@ impl Verb {
         }
     }
 
-    /// That of `view`, if a trigger or a rule of its own stands in for this.
+    /// That of `view`, if a trigger or a rule of its own stands in for this. As in PostgreSQL, a trigger
+    /// does so even where it does not fire, and the write then changes nothing.
     fn facade(self, view: &View, role: catalog::ReplicationRole) -> Option<&Rc<Table>> {
         let event = match self {
             Self::Insert | Self::Copy => TriggerEvent::Insert,
@@ -59,7 +60,7 @@ impl Verb {
             Self::Merge => return None,
         };
         view.facade.as_ref().filter(|it| {
-            it.has_trigger_instead_of(event, role)
+            it.has_trigger_instead_of(event)
                 || self != Self::Copy && it.rules_on(event, role).next().is_some()
         })
     }
@@ -95,7 +96,9 @@ impl Scope<'_> {
                     outputs: (0..it.columns.len()).map(Expr::Column).collect(),
                     input: it.relation.into(),
                 });
-                Ok(self.directly(facade.clone(), rows))
+                let mut facade = facade.clone();
+                self.resolver.settle_domains(&mut facade);
+                Ok(self.directly(facade, rows))
             }
             Named::View(view) => self.through(&view, verb),
             Named::Sequence(_) => refusal(format!("cannot change sequence \"{}\"", name.name)),

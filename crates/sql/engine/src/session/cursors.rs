@@ -8,11 +8,12 @@ use std::sync::Arc;
 use base::TableId;
 use catalog::Catalog;
 use catalog_store::Draft;
-use coordinator::{Transaction, Txn};
+use coordinator::{Isolation, Transaction, Txn};
 use pg_catalog::OpenCursor;
 use planner::Root;
 use types::{SqlError, SqlState, Value};
 
+use super::relabelled::Relabelled;
 use super::statement::ClientStatement;
 use super::{Block, SavepointNumber, Session};
 use crate::effects::Effect;
@@ -424,6 +425,16 @@ impl Session {
         if has_composites && cursor.definitions.is_none() {
             sink.define_by(&Box::pin(self.todays_catalog()).await?);
         }
+        let catalog = match cursor.columns.iter().any(|it| Catalog::may_reshape(it.ty)) {
+            true => Some(Box::pin(self.catalog_of_labels()).await?),
+            false => None,
+        };
+        let columns = &cursor.columns;
+        let sink = &mut Relabelled {
+            sink,
+            columns,
+            catalog,
+        };
         if cursor.is_unstarted() {
             self.session_state.stores_in_use = self.cursors.stores();
             self.describe_statement();
@@ -434,7 +445,20 @@ impl Session {
         self.session_state.leave_no_lock(outcome, holdings).await
     }
 
-    /// The same, but the rows go nowhere.
+    /// The catalog in which the session's next statement would look for a label.
+    async fn catalog_of_labels(&self) -> Result<Rc<Catalog>, Failure> {
+        match &self.transaction {
+            Some(txn) if txn.isolation() != Isolation::ReadCommitted => Ok((self
+                .engine
+                .executor()
+                .names(&self.session_state, txn)
+                .await?)
+                .catalog),
+            _ => self.todays_catalog().await,
+        }
+    }
+
+    /// As [`fetch`](Self::fetch), but the rows go nowhere.
     pub async fn skip(&mut self, cursor: &Cursor, motion: Motion) -> Result<u64, Failure> {
         match motion {
             Motion::Forward(0) if cursor.is_on_a_row.get() => Ok(1),

@@ -16,6 +16,7 @@ mod guess;
 mod identity;
 mod idle;
 mod lookahead;
+mod relabelled;
 mod replication;
 mod restore;
 mod routing;

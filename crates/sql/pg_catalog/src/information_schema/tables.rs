@@ -243,7 +243,7 @@ fn is_column_shown(mirror: &Mirror, it: &Attribute<'_>) -> bool {
 
 fn has_trigger_instead_of(event: TriggerEvent, mirror: &Mirror, class: Class<'_>) -> bool {
     let facade = mirror.catalog().table_or_facade(class.oid());
-    facade.is_some_and(|it| it.has_trigger_instead_of(event, catalog::ReplicationRole::Origin))
+    facade.is_some_and(|it| it.has_trigger_instead_of(event))
 }
 
 /// Whether INSERT and UPDATE can name it.

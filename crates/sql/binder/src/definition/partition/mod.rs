@@ -95,9 +95,22 @@ impl Editor<'_> {
             inherited: Vec::new(),
         };
         self.change_table(child, |_, it| it.partition = Some(partition));
+        self.enforce_keys_to(&above, child);
         super::trigger::check_no_transition_tables(&above)?;
         (inherit::parts(&above).into_iter())
             .try_for_each(|it| self.inherit(&above, (it, None), child))
+    }
+
+    /// PostgreSQL gives a table new triggers for the foreign keys that refer to its new `parent`. So those are in
+    /// force, even if they had been disabled when it was last a partition.
+    fn enforce_keys_to(&mut self, parent: &Table, child: Oid) {
+        let (catalog, child) = (self.names.catalog.clone(), self.table(child));
+        let keys = Vec::from_iter(catalog.referrers_of_rows(parent).map(|it| it.1.oid));
+        for table in catalog.with_descendants(&child) {
+            let mut table = Table::clone(table);
+            table.disabled_foreign_keys.retain(|it| !keys.contains(it));
+            self.put_if_changed(table);
+        }
     }
 
     fn check_attachable(&self, parent: &Table, child: &Table) -> Bound<()> {

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use catalog::{Object, Oid, Table};
+use catalog::{Object, Oid, Table, UserType};
 use types::identifier::quote;
 use types::{Array, SqlError, Type, Value};
 
 use super::extensions::PG_EXTENSION;
 use super::replication::PG_PUBLICATION;
-use super::{PG_CLASS, PG_CONSTRAINT, PG_NAMESPACE, PG_PROC, PG_TRIGGER, PG_TYPE};
+use super::{PG_CLASS, PG_CONSTRAINT, PG_NAMESPACE, PG_PROC, PG_REWRITE, PG_TRIGGER, PG_TYPE};
 use crate::relation::Definition;
 use crate::{Mirror, Row};
 
@@ -33,7 +33,7 @@ pub struct Change<'a> {
     pub objects: &'a [Oid],
 }
 
-/// An object, or a part of a table.
+/// An object, or a part of one.
 #[derive(Clone)]
 struct Entry {
     /// The catalog that lists it, its OID, and its number if it is a column.
@@ -52,9 +52,11 @@ impl Change<'_> {
         let (old, mut new) = (self.entries(&self.before), self.entries(&self.after));
         let known = BTreeSet::from_iter(old.iter().map(|it| it.address));
         let is_new = |it: &Entry| !known.contains(&it.address);
-        new.retain(|it| !it.kind.starts_with("table "));
+        new.retain(|it| !it.is_column_or_constraint());
         let creates = self.tag.starts_with("CREATE") && new.iter().any(is_new);
-        let on_a_part = ["index", "trigger"].into_iter().find(|it| self.is_on(it));
+        let on_a_part = ["index", "trigger", "rule"]
+            .into_iter()
+            .find(|it| self.is_on(it));
         let named = BTreeSet::from_iter(old.iter().map(|it| &it.names));
         new.retain(|it| match on_a_part {
             _ if self.tag.starts_with("DROP") => false,
@@ -93,16 +95,16 @@ impl Change<'_> {
         for oid in self.objects {
             let is_whole = self.after.catalog().object(*oid).is_none();
             for (place, it) in self.before.entries_of(*oid).into_iter().enumerate() {
-                if left.contains(&it.address) || (is_whole && it.kind == "table column") {
+                if left.contains(&it.address) || (is_whole && it.kind.ends_with(" column")) {
                     continue;
                 }
-                let is_of_table = it.kind.starts_with("table ");
-                let is_original = self.is_on(it.kind) || (is_of_table && self.tag == "ALTER TABLE");
-                let name = it
-                    .names
-                    .last()
-                    .cloned()
-                    .filter(|_| !is_of_table && it.kind != "trigger" && it.arguments.is_none());
+                let is_inner = it.is_column_or_constraint();
+                let is_original =
+                    self.is_on(it.kind) || (is_inner && self.tag.starts_with("ALTER "));
+                let has_name =
+                    !(is_inner || matches!(it.kind, "trigger" | "rule") || it.arguments.is_some());
+                let name = it.names.last().cloned().filter(|_| has_name);
+                let (names, arguments) = it.address_as_text();
                 rows.push(Row::from_iter(it.numbers().chain([
                     is_original.into(),
                     (!is_original && place == 0 && it.kind != "sequence").into(),
@@ -111,8 +113,8 @@ impl Change<'_> {
                     it.schema.clone().into(),
                     name.into(),
                     it.identity().into(),
-                    list(&it.names)?.into(),
-                    list(it.arguments.as_deref().unwrap_or_default())?.into(),
+                    list(&names)?.into(),
+                    list(&arguments)?.into(),
                 ])));
             }
         }
@@ -188,31 +190,56 @@ impl Mirror {
                 _ => None,
             },
         };
-        match &object {
-            Object::Table(table) => whole.with_parts(table),
-            _ => vec![whole],
-        }
+        let parts = match &object {
+            Object::UserType(it) => whole.parts_of_type(it),
+            _ => (object.table_or_facade()).map_or_else(Vec::new, |it| whole.parts_of_table(it)),
+        };
+        [vec![whole], parts].concat()
     }
 }
 
 impl Entry {
-    fn with_parts(self, table: &Table) -> Vec<Self> {
-        let part = |address, kind, name: &String| {
-            let outer = self.names.iter().take(if kind == "index" { 1 } else { 2 });
-            Self {
-                address,
-                kind,
-                names: outer.chain([name]).cloned().collect(),
-                ..self.clone()
-            }
-        };
-        let mut all = vec![self.clone()];
+    fn part(&self, address: (Oid, Oid, usize), kind: &'static str, name: &String) -> Self {
+        let outer = self.names.iter().take(if kind == "index" { 1 } else { 2 });
+        Self {
+            address,
+            kind,
+            schema: self.schema.clone().filter(|_| kind != "rule"),
+            names: outer.chain([name]).cloned().collect(),
+            arguments: None,
+        }
+    }
+
+    fn parts_of_type(&self, user_type: &UserType) -> Vec<Self> {
+        let attributes = user_type.attributes().unwrap_or_default().iter().zip(1..);
+        let attributes = attributes
+            .filter(|it| it.0.is_visible())
+            .map(|(it, number)| {
+                self.part(
+                    (PG_CLASS, user_type.oid, number),
+                    "composite type column",
+                    &it.name,
+                )
+            });
+        let checks = user_type
+            .domain()
+            .into_iter()
+            .flat_map(|it| &it.constraints);
+        let checks =
+            checks.map(|it| self.part((PG_CONSTRAINT, it.oid, 0), "domain constraint", &it.name));
+        attributes.chain(checks).collect()
+    }
+
+    /// `table` may be a view's facade, whose columns are not its own.
+    fn parts_of_table(&self, table: &Table) -> Vec<Self> {
+        let part = |address, kind, name| self.part(address, kind, name);
+        let mut all = Vec::new();
         let columns = table
             .columns
             .iter()
             .filter(|it| it.presence != catalog::Presence::Hidden)
             .zip(1..);
-        let columns = columns.filter(|it| it.0.is_visible());
+        let columns = columns.filter(|it| it.0.is_visible() && !table.is_facade());
         all.extend(
             columns
                 .map(|(it, number)| part((PG_CLASS, table.oid, number), "table column", &it.name)),
@@ -234,7 +261,24 @@ impl Entry {
                 .iter()
                 .map(|it| part((PG_TRIGGER, it.oid, 0), "trigger", &it.name)),
         );
+        let rules = table.rewrite_rules.iter();
+        all.extend(rules.map(|it| part((PG_REWRITE, it.oid, 0), "rule", &it.name)));
         all
+    }
+
+    fn is_column_or_constraint(&self) -> bool {
+        self.kind.ends_with(" column") || self.kind.ends_with(" constraint")
+    }
+
+    /// Its `address_names` and its `address_args`.
+    fn address_as_text(&self) -> (Vec<String>, Vec<String>) {
+        match (self.kind, self.names.split_last()) {
+            ("domain constraint", Some((own, domain))) => (vec![dotted(domain)], vec![own.clone()]),
+            _ => (
+                self.names.clone(),
+                self.arguments.clone().unwrap_or_default(),
+            ),
+        }
     }
 
     fn numbers(&self) -> impl Iterator<Item = Value> + use<> {
@@ -245,12 +289,17 @@ impl Entry {
     }
 
     fn identity(&self) -> String {
-        let dotted = |names: &[String]| Vec::from_iter(names.iter().map(|it| quote(it))).join(".");
         let (outer, own) = self.names.split_at(self.names.len() - 1);
         match (self.address.0, &self.arguments) {
-            (PG_CONSTRAINT | PG_TRIGGER, _) => format!("{} on {}", dotted(own), dotted(outer)),
+            (PG_CONSTRAINT | PG_TRIGGER | PG_REWRITE, _) => {
+                format!("{} on {}", dotted(own), dotted(outer))
+            }
             (_, Some(types)) => format!("{}({})", dotted(&self.names), types.join(",")),
             _ => dotted(&self.names),
         }
     }
+}
+
+fn dotted(names: &[String]) -> String {
+    Vec::from_iter(names.iter().map(|it| quote(it))).join(".")
 }

@@ -72,7 +72,14 @@ impl Connection<'_> {
             let replies = &mut self.output.replies;
             match message {
                 Unsolicited::Warning(warning) => replies.report(Severity::Warning, &warning),
-                Unsolicited::Notification(it, _charge) => replies.notification(&it),
+                Unsolicited::Notification(it, _charge) => {
+                    // As in PostgreSQL, a listener that cannot be given the text as it was sent is ended.
+                    let conversion = crate::encoding::Conversion::To(replies.encoding);
+                    for text in [it.channel.as_bytes(), it.payload.as_bytes()] {
+                        conversion.text(text).map_err(Error::Fatal)?;
+                    }
+                    replies.notification(&it);
+                }
                 Unsolicited::Dismissal(error) => return Err(Error::Fatal(error)),
             }
             if self.output.is_full() {

@@ -142,6 +142,11 @@ async fn folders_of_format_7_that_were_killed_under_load_open_whole() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn folders_of_format_8_that_were_killed_under_load_open_whole() {
+    assert_opens_whole(8).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_following_backup_of_format_6_is_restored_whole() {
     assert_restores_whole(6).await;
 }
@@ -149,6 +154,11 @@ async fn a_following_backup_of_format_6_is_restored_whole() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_following_backup_of_format_7_is_restored_whole() {
     assert_restores_whole(7).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_following_backup_of_format_8_is_restored_whole() {
+    assert_restores_whole(8).await;
 }
 
 async fn assert_restores_whole(format: u32) {

@@ -349,9 +349,7 @@ impl Transaction {
         };
         for (key, change) in changes {
             if matches!(change, Change::Mutate(mutation, _) if mutation.is_reservable())
-                && read_tracker
-                    .borrow()
-                    .has_read_what_is_changed_by(key, change)
+                && read_tracker.borrow().has_read(key)
                 && let Change::Mutate(mutation, _) = change
                 && !base::planted!("reserve-what-was-read")
             {

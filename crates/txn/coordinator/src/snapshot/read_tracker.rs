@@ -44,6 +44,12 @@ impl ReadTracker {
             .collect()
     }
 
+    /// Whether it has read any column of the row at `key`.
+    pub fn has_read(&self, key: &Key) -> bool {
+        self.read_set.covers(key)
+            || (self.sights.as_ref()).is_some_and(|it| it.read_set.columns_at(key).is_some())
+    }
+
     /// If so, a newer row at `key` is taken for a conflict without a try at moving the snapshot.
     pub fn has_read_what_is_changed_by(&self, key: &Key, change: &Change) -> bool {
         self.read_set.covers(key)

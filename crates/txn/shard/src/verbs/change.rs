@@ -8,6 +8,7 @@ use protocol::{
     Aim, Caller, Change, Found, IfHeld, Lock, Mode, OnConflict, Refusal, WriteBasis, Written,
     too_large,
 };
+use types::key::MAX_BOUND_BYTES;
 use types::{Echo, Type};
 
 use super::claim::Claim;
@@ -46,6 +47,9 @@ impl Writer<'_> {
         previewed: impl FnOnce() -> Option<Option<Version>>,
     ) -> Result<Written, Refusal> {
         let (leader, participant) = (self.leader, self.participant);
+        if is_too_long(key) {
+            return self.change_at_an_impossible_key(&change);
+        }
         if change.is_key_share() && participant.holdings.adds_to(key) {
             return Ok(Written::Locked(None));
         }
@@ -106,7 +110,7 @@ impl Writer<'_> {
         key: &Key,
         change: &mut Change,
     ) -> Result<Option<Written>, Refusal> {
-        if self.participant.holdings.adds_to(key) {
+        if is_too_long(key) || self.participant.holdings.adds_to(key) {
             return Ok(None);
         }
         let inserts = matches!(change, Change::Insert(_) | Change::InsertOrFind(..));
@@ -126,6 +130,18 @@ impl Writer<'_> {
             Ok(written) => Ok(Some(written)),
             Err(Unjudged::Refused(refusal)) => Err(refusal),
             Err(Unjudged::TooCostly(_)) => Err(TOO_COSTLY_TO_BE_BLIND),
+        }
+    }
+
+    /// No row has such a key, or ever will, so nothing is locked or noted for it. It could be too long
+    /// for any record that would be logged of it.
+    fn change_at_an_impossible_key(&self, change: &Change) -> Result<Written, Refusal> {
+        match change {
+            Change::Lock(lock) if lock.aim == Aim::Key => Ok(Written::Locked(None)),
+            Change::Lock(_) | Change::Mutate(..) | Change::Remove(_) => Ok(self.unmatched()?.1),
+            Change::Insert(_) | Change::InsertOrFind(..) | Change::Put(_) => {
+                Err(too_large("a key", MAX_BOUND_BYTES).into())
+            }
         }
     }
 
@@ -558,6 +574,11 @@ impl Leader {
         let row = (self.versions()).visible_row(key, self.latest_stored(key), &visibility);
         self.node.host.or_halt(row).map(|(_, row)| row)
     }
+}
+
+/// Whether `key` is longer than any that can be stored, which a key that is only looked for may be.
+fn is_too_long(key: &Key) -> bool {
+    key.as_bytes().len() > MAX_BOUND_BYTES && !base::planted!("note-a-key-of-any-length")
 }
 
 /// Whether `change` is meant for a row that its statement found, and not for whatever is at the key.

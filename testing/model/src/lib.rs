@@ -25,6 +25,7 @@
 //! | [`lost_promise`] | a prepare that is lost with two disks before its commit is asked for |
 //! | [`recovery`] | a forced recovery from a copy that is behind |
 //! | [`fence`] | a relayed request, while such a recovery raises its fence |
+//! | [`fenced_folds`] | additions to one row, while such a recovery keeps its leader from finishing them |
 //! | [`histories`] | a shard that outlives oracles which are put back from old disks |
 //! | [`two_maps`] | a split that only such a shard's copy of the map has |
 //! | [`set_aside`] | a diverged replica, which `recover` has opened or set aside, through crashes and silences |
@@ -41,6 +42,7 @@ pub mod coordinator;
 #[cfg(test)]
 mod decision_tests;
 pub mod fence;
+pub mod fenced_folds;
 pub mod five_copies;
 pub mod forwarded_join;
 pub mod gaps;

@@ -129,6 +129,7 @@ fn shortcut(bug: &str) -> Option<Fault> {
         | "roll-a-sequence-back"
         | "roll-a-spill-back-by-its-start"
         | "serve-behind-the-fence"
+        | "settle-behind-the-fence"
         | "start-without-the-oracles-record"
         | "trust-a-last-copy"
         | "trust-the-last-oracle" => Fault::Disaster,

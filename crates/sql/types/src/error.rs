@@ -149,6 +149,7 @@ impl SqlState {
     pub const EVENT_TRIGGER_PROTOCOL_VIOLATED: Self = Self(*b"39P03");
     pub const ASSERT_FAILURE: Self = Self(*b"P0004");
     pub const INTERNAL_ERROR: Self = Self(*b"XX000");
+    pub const DATA_CORRUPTED: Self = Self(*b"XX001");
     pub const INDEX_CORRUPTED: Self = Self(*b"XX002");
 
     /// The state with this code: any five digits or capital letters.

@@ -18,6 +18,8 @@ use crate::cluster::Cluster;
 
 const ACCOUNTS: i64 = 24;
 const CLIENTS: usize = 4;
+const RUSHING_CLIENTS: usize = 12;
+const RUSHED_ACCOUNT: i64 = ACCOUNTS - 1;
 /// Stands for all the accounts, as the payer of a move in which each pays one.
 const EVERYONE: i64 = -1;
 /// How many commits show that the cluster serves again.
@@ -87,6 +89,15 @@ impl Books {
         Self(state)
     }
 
+    /// Adds clients that pay one account as fast as they can, each move sent whole.
+    pub fn rush_for(&self, span: Duration) {
+        let host = self.0.cluster.host();
+        for place in 0..RUSHING_CLIENTS {
+            let (state, clock) = (self.0.clone(), host.clone());
+            host.spawn(async move { drop(clock.timeout(span, state.rush(place)).await) });
+        }
+    }
+
     pub fn rest(&self, is_resting: bool) {
         self.0.is_resting.set(is_resting);
     }
@@ -137,6 +148,9 @@ impl Books {
                 Ok(found) => break found,
                 Err(failure) if failure.state() == Some("XX002") => {
                     return Err(Violation(format!("an index is torn: {failure:?}")));
+                }
+                Err(failure) if failure.state() == Some("XX001") => {
+                    return Err(Violation(format!("a balance is lost: {failure:?}")));
                 }
                 Err(failure) => {
                     tracing::info!(?failure, "the books cannot be read yet");
@@ -247,6 +261,14 @@ impl State {
         }
     }
 
+    async fn rush(&self, place: usize) -> Result<(), Failure> {
+        let coordinator = place % self.cluster.coordinators.len();
+        let mut client = self.cluster.connect(coordinator).await?;
+        loop {
+            self.move_money(&mut client, Some(RUSHED_ACCOUNT)).await?;
+        }
+    }
+
     async fn act(&self, client: &mut Client, place: usize) -> Result<(), Failure> {
         match self.random.below(20) {
             0 | 1 => {
@@ -259,11 +281,12 @@ impl State {
                 let jump = format!("SELECT setval('numbers', nextval('numbers') + {JUMP})");
                 client.execute(&jump).await.map(drop)
             }
-            _ => self.move_money(client).await,
+            _ => self.move_money(client, None).await,
         }
     }
 
-    async fn move_money(&self, client: &mut Client) -> Result<(), Failure> {
+    /// A move to a given `payee` is a plain one, and is sent whole.
+    async fn move_money(&self, client: &mut Client, payee: Option<i64>) -> Result<(), Failure> {
         let is_after_recovery = self.is_recovered.get();
         let asked_at = self.cluster.host().now().since_start;
         let number = client.integer("SELECT nextval('numbers')").await?;
@@ -274,8 +297,8 @@ impl State {
         let now = self.cluster.host().now().since_start;
         let is_new = self.drawn.borrow_mut().insert(number, now).is_none();
         self.expect(is_new, || format!("the number {number} was given twice"));
-        let requests = self.draw_move(number);
-        if self.random.chance(0.6) {
+        let requests = self.draw_move(number, payee);
+        if payee.is_some() || self.random.chance(0.6) {
             client.send(&requests, Protocol::Prepared).await.last()?;
         } else {
             for request in &requests {
@@ -295,15 +318,16 @@ impl State {
         commit.map(drop)
     }
 
-    fn draw_move(&self, number: i64) -> Vec<Request> {
+    fn draw_move(&self, number: i64, given_payee: Option<i64>) -> Vec<Request> {
         const ADD: &str = "UPDATE accounts SET balance = balance + $2 WHERE id = $1";
         // A few accounts are hot, so that additions meet.
         let account = || self.random.below(self.random.pick(&[3, ACCOUNTS as usize])) as i64;
         let (mut payer, payee, amount) = (account(), account(), self.random.within(1..=9) as i64);
+        let payee = given_payee.unwrap_or(payee);
         let mut changes = [(payer, -amount), (payee, amount)];
         changes.sort_unstable();
         let mut changes = changes.map(|(id, amount)| Request::new(ADD, [id, amount]));
-        if self.random.chance(0.08) {
+        if given_payee.is_none() && self.random.chance(0.08) {
             payer = EVERYONE;
             let levy = Request::new("UPDATE accounts SET balance = balance - $1", [amount]);
             changes = [levy, Request::new(ADD, [payee, amount * ACCOUNTS])];

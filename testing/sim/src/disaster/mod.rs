@@ -182,6 +182,7 @@ impl Disaster<'_> {
             books.rest(true);
             self.pause(&[0, 5000]).await;
         }
+        self.cut_a_rush_short(books).await;
         let come_back_empty = lag != Lag::None && random.chance(0.3);
         for lost in victims.iter().flat_map(|it| &it.0[1..]) {
             lost.crash();
@@ -201,6 +202,20 @@ impl Disaster<'_> {
         books.rest(false);
         cluster.heal();
         self.pause(&[4000, 7000]).await;
+    }
+
+    /// In some runs, has many additions meet at one row, and then stops a coordinator amid them. The row's
+    /// leader then knows of commits that follow some of which it has not heard.
+    async fn cut_a_rush_short(&self, books: &Books) {
+        let random = Random::new(self.sim.seed().rotate_left(8) ^ 3);
+        if random.chance(0.5) {
+            let milliseconds = |range| Duration::from_millis(random.within(range));
+            let rush = milliseconds(100..=200);
+            books.rush_for(rush + Duration::from_millis(50));
+            self.sim.sleep(rush).await;
+            self.cluster.coordinators[0].crash();
+            self.sim.sleep(milliseconds(5..=40)).await;
+        }
     }
 
     /// Runs the command as an operator would, who may be interrupted. Returns what was lost.

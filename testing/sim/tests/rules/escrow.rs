@@ -28,6 +28,40 @@ async fn adder(bank: &Bank<'_>, level: &str, amount: i64) -> Teller {
 }
 
 #[test]
+fn an_addition_locks_its_row_if_an_added_column_has_a_long_default() {
+    tell(async |bank| {
+        let long_default = "ALTER TABLE accounts ADD note text DEFAULT repeat('x', 20000)";
+        declare(bank).await.run(long_default).await.unwrap();
+        let mut first = adder(bank, "READ COMMITTED", 1).await;
+        let (mut second, sql) = (bank.teller().await, add(20));
+        let waiting = bank.stalled(SECOND, second.run(&sql)).await;
+        first.run("COMMIT").await.unwrap();
+        waiting.await.unwrap();
+        assert_eq!(bank.balances().await, [100, 121]);
+    });
+}
+
+#[test]
+fn an_addition_at_the_default_level_conflicts_if_it_has_read_another_column_of_its_row() {
+    tell_catching(&["reserve-what-was-read"], async |bank| {
+        let (mut one, mut other) = (bank.teller().await, bank.teller().await);
+        let cards = "CREATE TABLE cards (id int PRIMARY KEY, online int, cash int);
+            ALTER TABLE cards ALTER online SET (reservable = true), ALTER cash SET (reservable = true);
+            INSERT INTO cards VALUES (1, 0, 0)";
+        one.run(cards).await.unwrap();
+        for (teller, column) in [(&mut one, "cash"), (&mut other, "online")] {
+            teller.run("BEGIN").await.unwrap();
+            let read = format!("SELECT {column} FROM cards WHERE id = 1");
+            teller.run(&read).await.unwrap();
+        }
+        let spend =
+            |column| format!("UPDATE cards SET {column} = {column} + 100 WHERE id = 1; COMMIT");
+        one.run(&spend("online")).await.unwrap();
+        assert_eq!(state(other.run(&spend("cash")).await), "40001");
+    });
+}
+
+#[test]
 fn the_declaration_is_shown_reset_and_refused_where_it_could_not_hold() {
     tell(async |bank| {
         let mut teller = declare(bank).await;

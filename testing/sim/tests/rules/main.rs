@@ -5,6 +5,7 @@
 //! A story that names planted bugs is told again with each of them, and must then fail.
 
 mod additions;
+mod additions_beside_ddl;
 mod advisory;
 mod backdating;
 mod backups;
@@ -41,6 +42,7 @@ mod leases;
 mod lock_order;
 mod locked_rows;
 mod locks;
+mod long_keys;
 mod lost_locks;
 mod materialized_views;
 mod no_majority;

@@ -6,6 +6,7 @@
 //! | 9, 10, 11 | null, false, true | none |
 //! | 12, 13 | numeric, text | a varint length, then that many bytes |
 //! | 14 on | the other kinds: see [`rare`] | likewise |
+//! | 255 | a [lost] value | likewise, and empty |
 //!
 //! A row can be read without its table's definition, and a column skipped without being decoded.
 
@@ -23,7 +24,7 @@ pub use self::limits::{
 };
 use crate::composite::MAX_NESTING;
 use crate::effort::BYTE;
-use crate::{Columns, Numeric, SqlError, Value};
+use crate::{Columns, Numeric, SqlError, SqlState, Value};
 
 const WIDEST_INTEGER: u8 = 8;
 const NULL: u8 = 9;
@@ -31,6 +32,7 @@ const FALSE: u8 = 10;
 const TRUE: u8 = 11;
 const NUMERIC: u8 = 12;
 const TEXT: u8 = 13;
+const LOST: u8 = u8::MAX;
 
 /// The innermost value may have parts of its own, as an interval does.
 const MAX_LEVELS: usize = MAX_NESTING + 1;
@@ -52,6 +54,16 @@ pub fn encode(values: &[Value]) -> Bytes {
         value.charge_if_wide();
         writer.push(value);
     }
+    writer.finish()
+}
+
+/// A row of one lost value.
+///
+/// A lost value stands where a committed change has no right result, as when a sum overflows its column.
+/// Whoever reads it gets an error. It can be copied with its row, overwritten, or deleted.
+pub fn lost() -> Bytes {
+    let mut writer = RowWriter::default();
+    writer.push_lost();
     writer.finish()
 }
 
@@ -160,7 +172,18 @@ impl<'a> Field<'a> {
         if self.payload.len() > MAX_SHORT_FIELD_BYTES {
             return self.long_value().ok_or_else(malformed);
         }
-        self.value_within(MAX_LEVELS).ok_or_else(malformed)
+        (self.value_within(MAX_LEVELS)).ok_or_else(|| self.why_unreadable())
+    }
+
+    #[cold]
+    fn why_unreadable(self) -> SqlError {
+        if self.tag != LOST {
+            return malformed();
+        }
+        let message =
+            "a row has lost a value, because a committed addition could not be applied to it";
+        SqlError::new(SqlState::DATA_CORRUPTED, message)
+            .with_hint("Give that column a new value with UPDATE, or delete the row.")
     }
 
     pub(crate) fn is_null(self) -> bool {
@@ -245,6 +268,11 @@ impl RowWriter {
             Value::Text(text) => field(TEXT, text.as_bytes()),
             _ => rare::write(value, self),
         }
+    }
+
+    pub(crate) fn push_lost(&mut self) {
+        let (tag, payload) = (LOST, &[][..]);
+        self.copy(Field { tag, payload });
     }
 
     pub(crate) fn copy(&mut self, field: Field<'_>) {

@@ -195,7 +195,7 @@ fn outcomes(row: &Bytes, granted: &[(Mutation, Increment)]) -> Vec<Bytes> {
 
 fn play(mut row: Bytes, events: Vec<Event>) {
     const MAX_GRANTED: usize = 4;
-    let (mut bounds, mut granted) = (Bounds::exactly(&row), Vec::new());
+    let (mut bounds, mut granted) = (Bounds::default(), Vec::new());
     for event in events {
         match event {
             Event::Arrive(mutation) if mutation.is_additive() && granted.len() < MAX_GRANTED => {
@@ -218,12 +218,12 @@ fn play(mut row: Bytes, events: Vec<Event>) {
             }
             Event::Commit(which) if !granted.is_empty() => {
                 let (_, increment) = granted.remove(which.index(granted.len()));
-                bounds.commit(&increment).unwrap();
+                bounds.release(&increment).unwrap();
                 row = increment.add_to(&row).unwrap();
             }
             Event::Abort(which) if !granted.is_empty() => {
                 let (_, increment) = granted.remove(which.index(granted.len()));
-                bounds.cancel(&increment).unwrap();
+                bounds.release(&increment).unwrap();
             }
             _ => {}
         }

@@ -151,8 +151,9 @@ impl Leader {
         for (key, effect) in changes {
             let latest = self.latest(&key);
             // A last copy's store can be ahead of its log.
-            let is_shown =
-                (latest.as_ref()).is_some_and(|it| self.is_later(it, Timestamp(at.0 - 1)));
+            let is_shown = (latest.as_ref())
+                .is_some_and(|it| self.is_later(it, Timestamp(at.0 - 1)))
+                && (matches!(effect, Effect::Replace(_)) || self.has_folded(&key, at));
             let mut locks = self.locks.borrow_mut();
             match effect {
                 _ if is_shown && !base::planted!("replay-what-is-logged") => {}

@@ -6,7 +6,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::Timestamp;
+use base::{Key, Timestamp};
 use multiraft::Deposed;
 
 use super::Leader;
@@ -40,7 +40,23 @@ impl Leader {
         ripened.wait_until(is_folded).await;
     }
 
+    /// Whether the store has the version that an addition which committed `at` has made of its row.
+    ///
+    /// Only a store that is ahead of its log, as a last copy's can be, has that for an addition which is still
+    /// prepared. A later version proves nothing: the addition may have been passed over.
+    pub fn has_folded(&self, key: &Key, at: Timestamp) -> bool {
+        let replaced = self.versions().replaced_at(key.as_bytes(), at);
+        let has_version = self.node.host.or_halt(replaced).is_some();
+        (has_version || base::planted!("take-a-later-version-for-a-fold"))
+            && !base::planted!("fold-a-shown-addition-again")
+    }
+
+    /// Logs folds for as long as this leader serves. One that has not caught up may lack earlier additions
+    /// to the same rows, and so logs none.
     pub async fn fold(self: Rc<Self>) {
+        if self.carrying.is_behind() {
+            return;
+        }
         let ripened = self.locks.borrow().ripened.clone();
         loop {
             let folds = ripened.wait_for(|| self.take_folds()).await;

@@ -20,6 +20,11 @@ pub enum Unsettled {
     /// This leader has been deposed, or its copy of the shard is behind.
     #[error("the oracle has forgotten a transaction that is prepared here")]
     Forgotten,
+    /// The oracle may then lack decisions, so no answer of its own is acted on.
+    #[error("a forced recovery has raised its fence")]
+    Fenced,
+    #[error("a transaction has committed, and could not be finished here")]
+    Unfinished,
 }
 
 impl Participant {
@@ -105,6 +110,7 @@ impl Leader {
     }
 
     /// Proposes the commits of all of these that are at or below `through`, which must have been issued.
+    /// After `Ok`, any of them that is still in doubt here commits later than that, if at all.
     pub(super) async fn finish_the_committed(
         self: &Rc<Self>,
         in_doubt: Vec<(TxnId, Ticket)>,
@@ -115,21 +121,38 @@ impl Leader {
         let mut finishes = Vec::new();
         let question = async || self.ask(&tickets, through).await;
         let (answers, recorded) = self.ask_a_known_primary(question).await?;
+        let passes_over = base::planted!("settle-behind-the-fence");
+        if self.node.bulletin.is_fenced() && !passes_over {
+            base::rare!("shard: a fence stops a round of settling");
+            return Err(Unsettled::Fenced);
+        }
         for ((txn, &ticket), answer) in txns.into_iter().zip(&tickets).zip(answers) {
-            let is_in_doubt = || self.in_doubt().contains(&(txn, ticket));
             let outcome = match answer {
                 Answer::Committed(at) => Outcome::Committed(at),
                 Answer::Aborted if base::planted!("resolve-an-abort") => Outcome::Aborted,
                 // A rival may have had it aborted as it prepared. Its coordinator must hear that from
                 // the oracle, and would take a refused prepare for a node's failure.
                 Answer::Aborted => continue,
-                Answer::Forgotten if is_in_doubt() => return Err(Unsettled::Forgotten),
+                Answer::Forgotten if self.is_in_doubt((txn, ticket)) => {
+                    return Err(Unsettled::Forgotten);
+                }
                 Answer::Forgotten | Answer::NotBySnapshot => continue,
             };
             finishes.push(((txn, ticket), outcome));
         }
-        let finish = |(whose, outcome)| self.finish_as_recorded(whose, outcome, recorded);
-        Ok(finishes.into_iter().filter_map(finish).collect())
+        // A finish leaves nothing to wait for if it has nothing to log.
+        let finish = |&(whose, outcome)| self.finish_as_recorded(whose, outcome, recorded);
+        let finishing = Vec::from_iter(finishes.iter().filter_map(finish));
+        if finishes.iter().any(|(whose, _)| self.is_in_doubt(*whose)) && !passes_over {
+            self.conclude_later(finishing);
+            return Err(Unsettled::Unfinished);
+        }
+        Ok(finishing)
+    }
+
+    fn is_in_doubt(&self, (txn, ticket): (TxnId, Ticket)) -> bool {
+        let locks = self.locks.borrow();
+        locks.participant(txn).and_then(|it| it.ticket_in_doubt()) == Some(ticket)
     }
 
     /// Sees to the rest of these finishes, which nobody waits for.

@@ -14,11 +14,14 @@
 //! So one undecided addition holds up the folding of all that follow, until the oracle has said that
 //! it is not below them. Once an escrow is full, newcomers queue for the row, and it takes no more
 //! memory than their connections do.
+//!
+//! A committed addition cannot be refused, and every later leader would meet it again. So if it has no
+//! right result, its columns become [lost values](types::row::lost), and the shard goes on serving.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use base::{Timestamp, TxnId, effort};
+use base::{Key, Timestamp, TxnId, effort};
 use bytes::Bytes;
 use protocol::{Caller, Edit, Effect};
 use serde::{Deserialize, Serialize};
@@ -30,9 +33,10 @@ use crate::mvcc::uncommitted::OWN_ADDITION;
 use crate::mvcc::versions::{RowWrite, Version};
 
 const DECIDED_ONCE: &str = "an addition is decided once";
-const WITHIN_BOUNDS: &str = "a granted increment fits its row";
 /// Each addition is logged as a whole row, so a wider row is locked and counted like any other.
 const MAX_ROW_BYTES: usize = 64 << 10;
+/// Each increment keeps and logs its table's padding, which may hold a long default.
+const MAX_PADDING_BYTES: usize = 16 << 10;
 /// About what an addition costs in memory, beyond its increment.
 const ADDITION_BYTES: usize = 48;
 
@@ -72,8 +76,7 @@ pub struct Escrow {
 struct Sum {
     /// The newest version, folds on their way to the log included.
     newest: (Timestamp, Bytes),
-    /// `None` if inherited additions did not fit, since the row [showed some already](Escrow::has_shown).
-    /// No more are then granted.
+    /// `None` if the additions could not be summed. No more are then granted.
     bounds: Option<Bounds>,
 }
 
@@ -90,6 +93,8 @@ struct Committed {
     increment: Increment,
     /// The additions before this place may commit below it.
     behind: Place,
+    /// Whether a later commit had been folded first. `at` is then just above that version.
+    is_overtaken: bool,
 }
 
 impl Escrow {
@@ -97,7 +102,7 @@ impl Escrow {
     pub fn on(version: Version) -> Option<Self> {
         let row = version.row?;
         let sum = Some(Sum {
-            bounds: Some(Bounds::exactly(&row)),
+            bounds: Some(Bounds::default()),
             newest: (version.committed, row),
         });
         Some(Self {
@@ -115,15 +120,19 @@ impl Escrow {
         })
     }
 
-    /// Whether the row already showed the commit `at` when its addition was inherited. That takes a
-    /// store that is ahead of its log, as a last copy's can be.
-    pub fn has_shown(&self, at: Timestamp) -> bool {
+    /// Whether the row had a version at or after `at` when its additions were inherited.
+    pub fn was_reopened_past(&self, at: Timestamp) -> bool {
         Some(at) <= self.reopened_at
     }
 
     /// Whether the row is narrow enough to be shared.
     pub fn is_narrow(&self) -> bool {
         (self.sum.iter()).all(|sum| sum.newest.1.len() <= MAX_ROW_BYTES)
+    }
+
+    /// Whether the increment that `mutation` makes would be small enough to be kept here.
+    pub fn has_room_for_padding_of(mutation: &Mutation) -> bool {
+        mutation.padding.size_bytes() <= MAX_PADDING_BYTES
     }
 
     pub fn bytes(&self) -> usize {
@@ -176,7 +185,7 @@ impl Escrow {
             return Reservation::Irregular;
         };
         if base::planted!("ignore-other-reservations") {
-            return Bounds::exactly(&newest.1).judge(&newest.1, mutation, parameters);
+            return Bounds::default().judge(&newest.1, mutation, parameters);
         }
         let judge = || bounds.judge(&newest.1, mutation, parameters);
         effort::within(effort::SLICE, judge).unwrap_or(Reservation::Irregular)
@@ -188,16 +197,8 @@ impl Escrow {
         increment: Increment,
         adder: Adder,
     ) -> Place {
-        if let Some(sum) = &mut self.sum
-            && let Some(bounds) = &mut sum.bounds
-            && bounds.reserve(&increment).is_err()
-        {
-            let is_inherited = self.reopened_at.is_some();
-            assert!(
-                is_inherited && !base::planted!("fit-a-shown-addition-again"),
-                "{WITHIN_BOUNDS}"
-            );
-            sum.bounds = None;
+        if let Some(sum) = &mut self.sum {
+            sum.bounds.take_if(|it| it.reserve(&increment).is_none());
         }
         self.is_closed &= !self.open.is_empty();
         self.enter(holder, increment, adder)
@@ -240,14 +241,19 @@ impl Escrow {
     pub fn cancel(&mut self, place: Place) {
         let increment = self.take(place);
         self.bytes -= cost(&increment);
-        if let Some(bounds) = self.sum.as_mut().and_then(|sum| sum.bounds.as_mut()) {
-            bounds.cancel(&increment).expect(WITHIN_BOUNDS);
+        if let Some(sum) = &mut self.sum {
+            sum.release(&increment);
         }
     }
 
+    /// The addition must be one that its row does not show.
     pub fn commit(&mut self, place: Place, part: PartId, at: Timestamp) {
-        let is_in_order = self.sum.iter().all(|sum| at > sum.newest.0);
-        assert!(is_in_order, "nothing commits below a folded version");
+        let newest = self.sum.as_ref().map(|sum| sum.newest.0);
+        let overtaker = newest.filter(|newest| at <= *newest);
+        // An earlier leader's mistake is in the log, where it would halt every successor too.
+        let is_explained = overtaker.is_none() || self.reopened_at.is_some();
+        assert!(is_explained, "nothing commits below a folded version");
+        let at = overtaker.map_or(at, |newest| Timestamp(newest.0 + 1));
         let (increment, behind) = (self.take(place), self.next_place);
         let order = self.committed.partition_point(|other| other.at < at);
         self.committed.insert(
@@ -258,6 +264,7 @@ impl Escrow {
                 part,
                 increment,
                 behind,
+                is_overtaken: overtaker.is_some(),
             },
         );
     }
@@ -269,7 +276,11 @@ impl Escrow {
 
     /// Makes the next version, if it is certain which that is. No undecided addition commits at or
     /// below `settled_through`.
-    pub fn fold(&mut self, settled_through: Timestamp) -> Option<(PartId, Timestamp, RowWrite)> {
+    pub fn fold(
+        &mut self,
+        key: &Key,
+        settled_through: Timestamp,
+    ) -> Option<(PartId, Timestamp, RowWrite)> {
         let next = self.committed.get(self.folded)?;
         let open = self.open.front();
         let open = open.filter(|_| base::planted!("fold-behind-an-open-addition"));
@@ -280,7 +291,7 @@ impl Escrow {
         }
         self.folded += 1;
         let sum = self.sum.as_mut();
-        let (row, replaces) = sum.map(|sum| sum.add(&next.increment, next.at)).unzip();
+        let (row, replaces) = sum.map(|sum| sum.add(key, next)).unzip();
         Some((next.part, next.at, RowWrite { row, replaces }))
     }
 
@@ -320,12 +331,24 @@ impl Escrow {
 }
 
 impl Sum {
+    fn release(&mut self, increment: &Increment) {
+        self.bounds.take_if(|it| it.release(increment).is_none());
+    }
+
     /// Returns the new row, and the version that it replaces.
-    fn add(&mut self, increment: &Increment, at: Timestamp) -> (Bytes, Version) {
-        if let Some(bounds) = &mut self.bounds {
-            bounds.commit(increment).expect(WITHIN_BOUNDS);
-        }
-        let new = increment.add_to(&self.newest.1).expect(WITHIN_BOUNDS);
+    fn add(&mut self, key: &Key, addition: &Committed) -> (Bytes, Version) {
+        let (increment, at) = (&addition.increment, addition.at);
+        self.release(increment);
+        let old = &self.newest.1;
+        let sum = (!addition.is_overtaken).then(|| increment.add_to(old));
+        let new = sum.and_then(Result::ok).unwrap_or_else(|| {
+            let (table, is_overtaken) = (key.table().0, addition.is_overtaken);
+            tracing::error!(table, %at, is_overtaken, "a committed addition cannot be applied, so its row has lost a value");
+            match is_overtaken {
+                true => increment.lose_columns_of(old),
+                false => increment.add_or_lose(old),
+            }
+        });
         let (committed, old) = std::mem::replace(&mut self.newest, (at, new.clone()));
         let row = Some(old);
         (new, Version { committed, row })

@@ -141,9 +141,9 @@ impl Locks {
         }
     }
 
-    /// See [`Escrow::has_shown`].
-    pub fn has_shown(&mut self, addition: &Addition, at: Timestamp) -> bool {
-        self.escrow(&addition.key).has_shown(at)
+    /// See [`Escrow::was_reopened_past`].
+    pub fn was_reopened_past(&mut self, addition: &Addition, at: Timestamp) -> bool {
+        self.escrow(&addition.key).was_reopened_past(at)
     }
 
     pub fn commit(&mut self, Addition { key, place, .. }: Addition, part: PartId, at: Timestamp) {
@@ -172,7 +172,7 @@ impl Locks {
                 self.held_up.remove(&key);
                 continue;
             };
-            while let Some((part, at, write)) = escrow.fold(self.settled_through) {
+            while let Some((part, at, write)) = escrow.fold(&key, self.settled_through) {
                 bytes += key.as_bytes().len() + write.size_bytes();
                 folds.push(Fold {
                     part,

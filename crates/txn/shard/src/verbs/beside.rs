@@ -69,9 +69,8 @@ impl Writer<'_> {
             _ => return false,
         };
         let fits = || {
-            let mut bounds = Bounds::exactly(&row);
-            let allow_for =
-                |edit: &Edit| matches!(&edit.effect, Effect::Add(it) if bounds.reserve(it).is_ok());
+            let mut bounds = Bounds::default();
+            let allow_for = |edit: &Edit| matches!(&edit.effect, Effect::Add(it) if bounds.reserve(it).is_some());
             let is_bounded = edits.iter().all(allow_for);
             let verdict = bounds.judge(&row, adding.mutation, adding.parameters);
             is_bounded && matches!(verdict, Reservation::Granted(_))

@@ -262,10 +262,10 @@ fn release_committed(
 
 fn finish_addition(leader: &Leader, txn: TxnId, addition: Addition, outcome: Outcome) {
     let mut locks = leader.locks.borrow_mut();
+    let mut is_shown =
+        |at| locks.was_reopened_past(&addition, at) && leader.has_folded(&addition.key, at);
     match (addition.part.map(|number| PartId { txn, number }), outcome) {
-        (Some(part), Outcome::Committed(at)) if !locks.has_shown(&addition, at) => {
-            locks.commit(addition, part, at)
-        }
+        (Some(part), Outcome::Committed(at)) if !is_shown(at) => locks.commit(addition, part, at),
         (Some(part), _) => {
             // Whatever is logged for this row next comes after this, so there is no need to wait.
             drop(leader.log(&Command::Finish(part, outcome)));

@@ -14,7 +14,7 @@ use types::Echo;
 use super::claim::Claim;
 use super::write::{IfLocked, Writer};
 use crate::locks::footprint::row_cost;
-use crate::locks::{Adder, Adding};
+use crate::locks::{Adder, Adding, Escrow};
 use crate::mvcc::versions::RowWrite;
 
 /// A transaction's further additions at one shard lock their rows, and so can be spilled.
@@ -46,6 +46,7 @@ impl Writer<'_> {
         };
         let is_possible = mutation.echo == Echo::Nothing
             && mutation.is_additive()
+            && Escrow::has_room_for_padding_of(mutation)
             && (self.write_basis == WriteBasis::Blind || self.may_reserve_more());
         is_possible.then_some(Adding {
             mutation,

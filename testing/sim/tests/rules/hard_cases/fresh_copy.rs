@@ -48,7 +48,7 @@ fn recover_goes_on_from_a_copy_whose_store_is_ahead_of_its_log() {
 
 #[test]
 fn recover_goes_on_though_the_row_has_no_room_for_an_addition_that_it_already_shows() {
-    prove(&["fit-a-shown-addition-again"], |bug| {
+    prove(&["fold-a-shown-addition-again"], |bug| {
         // Unless a save comes between, the store then has the sum and still calls the addition prepared.
         for after_ms in [300, 333, 366] {
             crate::stage::tell_between_resolves(&[], async |bank| {

@@ -2,6 +2,7 @@
 
 mod coordinators;
 mod disks;
+mod fenced_additions;
 mod final_read;
 mod fresh_copy;
 mod growth;

@@ -8,18 +8,18 @@
 //!
 //! An increment may also *stamp* its row with a time, as in `updated_at = now()`. The last commit's stays.
 
+mod bounds;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub use self::bounds::{Bounds, Reservation};
 use crate::row::{self, RowWriter};
 use crate::{
     Action, Arithmetic, Assignment, Check, Columns, Comparison, Echo, Expr, Mutation, Operation,
     Padding, SqlError, Type, Value,
 };
-
-/// No constraint is tried at the corners of more columns than this.
-const MAX_JOINT_COLUMNS: usize = 4;
 
 /// Amounts to add to some columns of a row, and times to put in others.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,23 +42,6 @@ impl Columns for Zeros {
     fn column(&self, _: usize) -> Result<Value, SqlError> {
         Ok(Value::Numeric(0.into()))
     }
-}
-
-/// The least and the most that each column of a row can come to.
-pub struct Bounds {
-    low: Bytes,
-    high: Bytes,
-}
-
-pub enum Reservation {
-    /// It succeeds, and lets every earlier one succeed, whatever commits before it.
-    Granted(Increment),
-    /// It fails for this reason, whatever commits before it.
-    Doomed(SqlError),
-    /// It depends on what commits before it. If nothing more does, it fails for this reason, if any.
-    Uncertain(Option<SqlError>),
-    /// What it adds is no fixed amount, so it must have the row to itself.
-    Irregular,
 }
 
 impl Increment {
@@ -91,7 +74,18 @@ impl Increment {
     }
 
     pub fn add_to(&self, row: &[u8]) -> Result<Bytes, SqlError> {
-        self.shift(row, Arithmetic::Add, |_| true)
+        self.rewrite(row, |sum| sum.map(Some))
+    }
+
+    /// As [`add_to`](Self::add_to), for an increment that has committed and so cannot be refused. A column
+    /// whose sum does not exist becomes a [lost value](row::lost).
+    pub fn add_or_lose(&self, row: &[u8]) -> Bytes {
+        (self.rewrite(row, |sum| Ok(sum.ok()))).unwrap_or_else(|_| row::lost())
+    }
+
+    /// The row with a [lost value](row::lost) in each column that this increment changes.
+    pub fn lose_columns_of(&self, row: &[u8]) -> Bytes {
+        (self.rewrite(row, |_| Ok(None))).unwrap_or_else(|_| row::lost())
     }
 
     /// This and then `later`, as one. It takes as much room within [`Bounds`] as the two did.
@@ -141,140 +135,44 @@ impl Increment {
         Ok(terms.map(|terms| Self { terms, padding }))
     }
 
-    /// Adds or subtracts the terms that are `chosen`.
-    fn shift(
+    /// `accept` is given the outcome for each column that has terms. It returns the value to store, or
+    /// `None` for a lost value.
+    fn rewrite(
         &self,
         row: &[u8],
-        operator: Arithmetic,
-        chosen: fn(&Term) -> bool,
+        accept: impl Fn(Result<Value, SqlError>) -> Result<Option<Value>, SqlError>,
     ) -> Result<Bytes, SqlError> {
-        let mut shifted = RowWriter::default();
+        let mut new_row = RowWriter::default();
         for (column, field) in row::fields(&self.padding.fill(row)?).enumerate() {
             let field = field?;
-            let mut terms = (self.terms.iter()).filter(|it| it.column == column && chosen(it));
-            let apply = |sum: Value, term: &Term| match term.is_stamp() {
-                true => Ok(term.amount.clone()),
-                false => operator.apply(Type::BigInt, &sum, &term.amount),
-            };
-            match terms.next() {
-                Some(first) => shifted.push(&terms.try_fold(apply(field.value()?, first)?, apply)?),
-                None => shifted.copy(field),
+            let mut terms = (self.terms.iter().filter(|it| it.column == column)).peekable();
+            if terms.peek().is_none() {
+                new_row.copy(field);
+                continue;
+            }
+            match accept(
+                field
+                    .value()
+                    .and_then(|old| terms.try_fold(old, Term::apply)),
+            )? {
+                Some(value) => new_row.push(&value),
+                None => new_row.push_lost(),
             }
         }
-        Ok(shifted.finish())
+        Ok(new_row.finish())
     }
 }
 
 impl Term {
-    fn is_loss(&self) -> bool {
-        match &self.amount {
-            Value::Numeric(amount) => *amount < 0.into(),
-            Value::Integer(amount) => *amount < 0,
-            _ => false,
+    fn apply(value: Value, term: &Self) -> Result<Value, SqlError> {
+        match term.is_stamp() {
+            true => Ok(term.amount.clone()),
+            false => Arithmetic::Add.apply(Type::BigInt, &value, &term.amount),
         }
-    }
-
-    fn is_gain(&self) -> bool {
-        !self.is_loss() && !self.is_stamp()
     }
 
     fn is_stamp(&self) -> bool {
         !matches!(self.amount, Value::Integer(_) | Value::Numeric(_))
-    }
-}
-
-impl Bounds {
-    /// Those of a row with nothing reserved.
-    pub fn exactly(row: &Bytes) -> Self {
-        Self {
-            low: row.clone(),
-            high: row.clone(),
-        }
-    }
-
-    /// Judges an [additive](Mutation::is_additive) mutation. `row` is what has committed so far.
-    pub fn judge(&self, row: &[u8], mutation: &Mutation, parameters: &[Value]) -> Reservation {
-        let here = Increment::of(mutation, row, parameters);
-        let corners = match mutation.has_joint_check() && self.low != self.high {
-            true => self.corners(mutation),
-            false => Some(Vec::new()),
-        };
-        let Some(corners) = corners else {
-            return Reservation::Irregular;
-        };
-        let mut elsewhere = ([&self.low, &self.high].into_iter().chain(&corners))
-            .filter(|bound| **bound != row)
-            .map(|bound| Increment::of(mutation, bound, parameters));
-        match here {
-            Ok(Some(increment)) if elsewhere.all(|it| matches!(it, Ok(Some(_)))) => {
-                Reservation::Granted(increment)
-            }
-            // With two columns, each bound could fail for a column of its own.
-            Err(error)
-                if mutation.additions().count() == 1
-                    && corners.is_empty()
-                    && elsewhere.all(|it| it.is_err_and(|it| it.message == error.message)) =>
-            {
-                Reservation::Doomed(error)
-            }
-            Ok(None) => Reservation::Irregular,
-            here => Reservation::Uncertain(here.err()),
-        }
-    }
-
-    /// The corners other than the bounds themselves. `None` if they are too many.
-    fn corners(&self, mutation: &Mutation) -> Option<Vec<Bytes>> {
-        let decode = |bound| row::decode(&mutation.padding.fill(bound).ok()?).ok();
-        let (low, high) = (decode(&self.low)?, decode(&self.high)?);
-        let is_checked = |column| mutation.checks().any(|it| reads(column, it));
-        let varying = (0..low.len().min(high.len())).filter(|&it| low[it] != high[it]);
-        let varying = Vec::from_iter(varying.filter(|&it| is_checked(it)));
-        let corner = |highs: usize| {
-            let mut row = low.clone();
-            for (_, &column) in varying
-                .iter()
-                .enumerate()
-                .filter(|it| highs >> it.0 & 1 == 1)
-            {
-                row[column] = high[column].clone();
-            }
-            row::encode(&row)
-        };
-        let count = varying.len() * usize::from(!base::planted!("judge-only-at-the-bounds"));
-        (count <= MAX_JOINT_COLUMNS).then(|| (1..(1 << count) - 1).map(corner).collect())
-    }
-
-    pub fn reserve(&mut self, increment: &Increment) -> Result<(), SqlError> {
-        self.shift(increment, Arithmetic::Add, Term::is_loss, Term::is_gain)
-    }
-
-    pub fn cancel(&mut self, increment: &Increment) -> Result<(), SqlError> {
-        self.shift(
-            increment,
-            Arithmetic::Subtract,
-            Term::is_loss,
-            Term::is_gain,
-        )
-    }
-
-    /// From now on every new reservation can count on this one.
-    pub fn commit(&mut self, increment: &Increment) -> Result<(), SqlError> {
-        self.shift(increment, Arithmetic::Add, Term::is_gain, Term::is_loss)
-    }
-
-    fn shift(
-        &mut self,
-        increment: &Increment,
-        operator: Arithmetic,
-        of_low: fn(&Term) -> bool,
-        of_high: fn(&Term) -> bool,
-    ) -> Result<(), SqlError> {
-        for (bound, chosen) in [(&mut self.low, of_low), (&mut self.high, of_high)] {
-            if increment.terms.iter().any(chosen) {
-                *bound = increment.shift(bound, operator, chosen)?;
-            }
-        }
-        Ok(())
     }
 }
 

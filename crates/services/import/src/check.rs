@@ -11,7 +11,7 @@ use tokio_postgres::error::DbError;
 
 use crate::dump::{self, Statement};
 use crate::state::State;
-use crate::{Import, database, obstacles, routines, sql, tables};
+use crate::{Import, database, guard, obstacles, routines, sql, tables};
 
 const OLDEST_SOURCE: u32 = 140_000;
 const MOST_NAMED: usize = 20;
@@ -122,6 +122,18 @@ fn problems_of_settings() -> Vec<Question> {
             "the source is a standby",
             "Import from the primary.",
         ),
+        (
+            guard::source::CLOSER.to_owned(),
+            "another import has closed the source",
+            guard::source::HOW_TO_LIFT,
+        ),
+        (
+            "SELECT evtname FROM pg_event_trigger WHERE evtname !~ '^ledgerline_import'
+               AND (evtenabled IN ('A', 'R') OR evtenabled = 'O' AND current_setting('is_superuser') <> 'on')"
+                .to_owned(),
+            "these event triggers would fire for the importer's own DDL",
+            "Use a superuser in --from, and run ALTER EVENT TRIGGER ... ENABLE on each, without ALWAYS or REPLICA. Or disable them.",
+        ),
     ]
 }
 
@@ -134,8 +146,8 @@ fn problems_of_tables() -> Vec<Question> {
     };
     vec![
         (
-            relations("rp", "NOT pg_has_role(c.relowner, 'USAGE')"),
-            "the role in --from does not own these tables",
+            relations("rpS", "NOT pg_has_role(c.relowner, 'USAGE')"),
+            "the role in --from does not own these tables and sequences",
             "Use a superuser, or a role with REPLICATION that is a member of their owners.",
         ),
         (
@@ -173,6 +185,11 @@ fn warnings() -> Vec<Question> {
             ),
             "Ledgerline sorts text by its bytes, and the source by this collation",
             "ORDER BY, < and > on text may give other results: Zhang comes before adams. Sort by lower(...) where that matters.",
+        ),
+        (
+            "SELECT current_user WHERE current_setting('is_superuser') <> 'on'".to_owned(),
+            "the closed source cannot refuse DDL, because the role in --from is not a superuser",
+            "A table's owner could turn off the trigger that refuses writes, or write to a new table. Use a superuser if you can.",
         ),
         (
             setting("server_encoding", "setting <> 'UTF8'"),
@@ -247,7 +264,7 @@ impl Import<'_> {
             findings.extend(ask(source, severity, questions).await?);
         }
         findings.extend(obstacles::find(source).await?);
-        let schema = match dump::schema_of(&self.source) {
+        let schema = match dump::schema_of(&self.source).await {
             Ok(schema) => schema,
             Err(error) => {
                 // If the source has gone away, that is no finding.

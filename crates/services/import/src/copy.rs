@@ -20,7 +20,7 @@ use crate::retry::{self, Transient};
 use crate::snapshot::Snapshot;
 use crate::state::{self, Sides};
 use crate::tables::Table;
-use crate::{Import, Lsn, Progress, sql};
+use crate::{Import, Lsn, Progress, continuity, sql};
 
 /// 16 MiB of the usual pages.
 const CHUNK_PAGES: u64 = 2048;
@@ -60,6 +60,7 @@ impl Import<'_> {
         ));
         empty(&wanted, &sides.cluster).await?;
         let snapshot = Snapshot::take(&self.source).await?;
+        continuity::advance_witness(&sides.state, &sides.source).await?;
         let chunks = plan(&wanted, snapshot.lsn, sides).await?;
         let (done, total) = (Cell::new(0), chunks.iter().map(|it| it.pages).sum());
         let workers = self.jobs.min(chunks.len());

@@ -1,8 +1,8 @@
 //! `import cutover`: moves applications' writes from the source to the cluster, or back.
 //!
 //! All that grows with the data is done first, while the source still serves. Writes pause only to
-//! close the source, apply its last commits, set the sequences and open the cluster. That last
-//! transaction is the point of no return: before it an undo only opens the source again, and after it an
+//! close the source, apply its last commits, compare its schema, set the sequences and open the cluster.
+//! That last transaction is the point of no return: before it an undo only opens the source again, and after it an
 //! undo needs the way back. Each step can be repeated, so an interrupted cutover is simply run again.
 
 use std::time::{Duration, Instant};
@@ -10,17 +10,18 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tokio_postgres::Client;
 
-use crate::definitions::Definitions;
+use crate::definitions::{self, Definitions};
 use crate::dump::{self, Stage};
-use crate::sequences::SequenceCopier;
+use crate::sequences::{self, Positions, SequenceSetter};
 use crate::state::{self, Lock, Phase, Sides, State};
-use crate::{Import, database, guard, obstacles, removal, sql, way_back};
+use crate::{Import, continuity, database, guard, obstacles, removal, sql, way_back};
 
 /// Writes are stopped only once the rows and the sequences have caught up within this, or have often failed to.
 const SHORT_LAG: Duration = Duration::from_secs(1);
 const CATCH_UPS: usize = 20;
 /// With the pauses between them, these last for about half a minute.
 const ATTEMPTS: usize = 15;
+const GO_BACK_BY_DUMP: &str = "hint: to go back, stop your applications, and restore a dump of the cluster into a new database";
 
 pub struct CutoverOptions {
     /// Whether the source is left subscribed to the cluster, and with what further connection parameters.
@@ -49,20 +50,9 @@ impl Import<'_> {
             Phase::Copying => {
                 bail!("the copy is not complete\nhint: see `ledgerline import status`")
             }
-            Phase::Returning => {
-                // The source is opened only after this phase.
-                sides.cluster.batch_execute("BEGIN").await?;
-                state::still(
-                    Phase::Returning
-                        .advance(Phase::Open, &sides.cluster)
-                        .await?,
-                )?;
-                guard::open_cluster(&sides.cluster).await?;
-                sides.cluster.batch_execute("COMMIT").await?;
+            Phase::Returning | Phase::Returned => {
+                stay(&sides).await?;
                 None
-            }
-            Phase::Returned => {
-                bail!("this import's cutover has been undone\nhint: see `ledgerline import status`")
             }
             Phase::Open => None,
             Phase::Following | Phase::CuttingOver => match self.switch(&sides, options).await {
@@ -81,17 +71,12 @@ impl Import<'_> {
     }
 
     async fn switch(&self, sides: &Sides, options: &CutoverOptions) -> Result<Duration> {
+        // An interrupted cutover may have left the source partly closed.
+        state::still(self.reopen_source(sides).await?)?;
+        sides.state.ensure_provable()?;
         let definitions = Definitions::stored(&sides.cluster).await?;
         self.prepare(sides, &definitions, options).await?;
-        let mut sequences = SequenceCopier::default();
-        for _ in 0..CATCH_UPS {
-            let began = Instant::now();
-            sequences.copy(&sides.source, &sides.cluster).await?;
-            sides.catch_up().await?;
-            if began.elapsed() <= SHORT_LAG {
-                break;
-            }
-        }
+        let mut setter = catch_up_closely(sides).await?;
         let (
             Sides {
                 source,
@@ -106,10 +91,20 @@ impl Import<'_> {
             .await?;
         let paused_at = Instant::now();
         let pause = async {
-            guard::close_source(source, &evictor, options.longest_pause).await?;
-            sides.catch_up().await?;
+            // The source gives up too, in case this process stalls while it keeps applications waiting.
+            let patience = options.longest_pause.as_millis();
+            source
+                .batch_execute(&format!("SET statement_timeout = {patience}"))
+                .await?;
+            guard::source::close(&state.name, source, &evictor).await?;
+            let dump_is_same = definitions::check_dump(&self.source, cluster);
+            tokio::try_join!(sides.catch_up(), dump_is_same)?;
             definitions.check(state, source).await?;
-            sequences.copy(source, cluster).await?;
+            continuity::check_witness(sides).await?;
+            let positions = guard::source::close_sequences(source, &evictor).await?;
+            source.batch_execute("SET statement_timeout = 0").await?;
+            setter.set(positions, cluster).await?;
+            continuity::await_standbys(source).await?;
             if options.way_back.is_some() {
                 way_back::start(state, cluster).await?;
             }
@@ -120,8 +115,9 @@ impl Import<'_> {
                 &format!("has_way_back = {}", options.way_back.is_some()),
             )
             .await?;
+            continuity::record_start(source, cluster).await?;
             dump::run_stage(Stage::AtCutover, cluster).await?;
-            guard::open_cluster(cluster).await?;
+            guard::cluster::open(cluster).await?;
             anyhow::Ok(cluster.batch_execute("COMMIT").await?)
         };
         let too_long = |_| anyhow!("writes would have paused for longer than --longest-pause");
@@ -142,7 +138,10 @@ impl Import<'_> {
             cluster,
             state,
         } = sides;
+        guard::source::ensure_no_other(&state.name, source).await?;
+        continuity::check_witness(sides).await?;
         definitions.check(state, source).await?;
+        definitions::check_dump(&self.source, cluster).await?;
         if options.way_back.is_some() {
             obstacles::ensure_none(source).await?;
         }
@@ -156,7 +155,6 @@ impl Import<'_> {
         let findings = database::copy_access(&self.cluster.database, source, cluster).await?;
         cluster.batch_execute("COMMIT").await?;
         findings.iter().for_each(|it| self.warn(it.to_string()));
-        way_back::remove(sides).await?;
         if let Some(parameters) = &options.way_back {
             self.tell("subscribing the source to the cluster");
             self.prepare_way_back(sides, parameters).await?;
@@ -172,11 +170,14 @@ impl Import<'_> {
             if !is_undone {
                 self.tidy(&sides).await?;
             }
-            Ok(is_undone)
+            Ok((is_undone, guard::source::closer(&sides.source).await?))
         };
         match self.retry(ATTEMPTS, attempt).await {
-            Ok(false) => Ok(()),
-            Ok(true) => bail!("{error:#}\nnote: nothing was cut over, and the source takes writes"),
+            Ok((false, _)) => Ok(()),
+            Ok((true, Some(_))) => bail!("{error:#}\nnote: nothing was cut over"),
+            Ok((true, None)) => {
+                bail!("{error:#}\nnote: nothing was cut over, and the source takes writes")
+            }
             Err(second) => bail!(
                 "{error:#}\nnote: the source may refuse writes, since the cutover could not be undone: {second:#}\n\
                  hint: run `ledgerline import cutover` again, or with --undo"
@@ -193,13 +194,18 @@ impl Import<'_> {
         if State::lock(&sides.cluster).await?.phase >= Phase::Open {
             return Ok(false);
         }
-        self.open_source(&sides.source).await?;
+        self.open_source(sides, None).await?;
         way_back::remove(sides).await?;
         Ok(true)
     }
 
-    pub(crate) async fn open_source(&self, source: &Client) -> Result<()> {
-        if !guard::open_source(source).await? {
+    /// Puts the sequences at `positions`, if those are given. Another import's guard is left as it is.
+    pub(crate) async fn open_source(
+        &self,
+        sides: &Sides,
+        positions: Option<Positions>,
+    ) -> Result<()> {
+        if !guard::source::open(&sides.state.name, positions, &sides.source).await? {
             self.warn("some of the source's tables are busy, and keep a trigger that does nothing\n\
                  hint: remove those later, with DROP SCHEMA ledgerline_import CASCADE on the source");
         }
@@ -217,6 +223,7 @@ impl Import<'_> {
     pub async fn undo_cutover(&self) -> Result<Undone> {
         let sides = self.sides(Lock::Operator).await?;
         if self.reopen_source(&sides).await? {
+            guard::source::ensure_no_other(&sides.state.name, &sides.source).await?;
             return Ok(Undone::BeforeOpening);
         }
         let Sides {
@@ -225,8 +232,13 @@ impl Import<'_> {
         let state = State::read(cluster).await?;
         ensure!(
             state.has_way_back,
-            "the cluster has been opened without --way-back, so the source lacks its writes\n\
-             hint: to go back, stop your applications, and restore a dump of the cluster into a new database"
+            "the cluster has been opened without --way-back, so the source lacks its writes\n{GO_BACK_BY_DUMP}"
+        );
+        guard::source::ensure_no_other(&state.name, source).await?;
+        let is_closed = guard::source::is_closed_by(&state.name, source).await?;
+        ensure!(
+            is_closed || state.phase == Phase::Returned,
+            "the source has lost its guard, so it may have writes that the cluster lacks, or lack the cluster's\n{GO_BACK_BY_DUMP}"
         );
         if state.phase == Phase::Open {
             self.tidy(&sides).await?;
@@ -237,15 +249,41 @@ impl Import<'_> {
             self.retry(ATTEMPTS, async || self.close_cluster().await)
                 .await?;
         }
-        if state.phase != Phase::Returned {
+        let mut positions = None;
+        // Once the source has been opened, its rows and sequences are its own.
+        if is_closed {
             way_back::check_schemas(&sides).await?;
-            way_back::drain(&sides).await?;
-            SequenceCopier::default().copy(cluster, source).await?;
-            state::still(Phase::Returning.advance(Phase::Returned, cluster).await?)?;
+            if state.phase != Phase::Returned {
+                way_back::drain(&sides).await?;
+            }
+            self.prove_source_whole(&sides).await?;
+            continuity::await_standbys(source).await?;
+            positions = Some(sequences::read(cluster).await?);
+            let has_returned = Phase::Returning.advance(Phase::Returned, cluster).await?;
+            state::still(has_returned || state.phase == Phase::Returned)?;
         }
-        self.open_source(source).await?;
+        self.open_source(&sides, positions).await?;
         way_back::remove(&sides).await?;
         Ok(Undone::AfterOpening)
+    }
+
+    /// If the source lacks any of the closed cluster's writes, this opens the cluster again, and fails.
+    async fn prove_source_whole(&self, sides: &Sides) -> Result<()> {
+        if !continuity::may_have_restarted(&sides.state, &sides.source).await? {
+            return Ok(());
+        }
+        self.tell("the source may have restarted or failed over since the cutover, so every row is compared");
+        let differing = self.compare_at_rest(sides).await?;
+        let Some(first) = differing.first() else {
+            return Ok(());
+        };
+        stay(sides).await?;
+        bail!(
+            "the source differs from the cluster, as it does after a failover or a restore that has lost commits: in {}, {}\n\
+             note: the source stays closed, and the cluster takes writes again. `ledgerline import verify` names more rows\n{GO_BACK_BY_DUMP}",
+            first.table,
+            first.differences[0]
+        )
     }
 
     /// A transaction that had written before this commits is waited for, or else fails.
@@ -255,12 +293,46 @@ impl Import<'_> {
             .batch_execute("BEGIN; SET LOCAL lock_timeout = '2s'")
             .await?;
         if Phase::Open.advance(Phase::Returning, &cluster).await? {
-            guard::close_cluster("it has moved back to PostgreSQL", &cluster)
+            guard::cluster::close("it has moved back to PostgreSQL", &cluster)
                 .await
                 .context("cannot stop the cluster's writers")?;
         }
         Ok(cluster.batch_execute("COMMIT").await?)
     }
+}
+
+/// Brings the cluster's rows and sequences close to the source's, so that little is left for the pause.
+async fn catch_up_closely(sides: &Sides) -> Result<SequenceSetter> {
+    let mut setter = SequenceSetter::default();
+    for _ in 0..CATCH_UPS {
+        let began = Instant::now();
+        let positions = sequences::read(&sides.source).await?;
+        setter.set(positions, &sides.cluster).await?;
+        sides.catch_up().await?;
+        if began.elapsed() <= SHORT_LAG {
+            break;
+        }
+    }
+    Ok(setter)
+}
+
+/// Opens the cluster again in the middle of going back, provided that the source is still closed.
+async fn stay(
+    Sides {
+        source,
+        cluster,
+        state,
+    }: &Sides,
+) -> Result<()> {
+    ensure!(
+        guard::source::is_closed_by(&state.name, source).await?,
+        "this import's cutover has been undone, or the source has been opened by hand\nhint: see `ledgerline import status`"
+    );
+    cluster.batch_execute("BEGIN").await?;
+    let phase = State::lock(cluster).await?.phase;
+    state::still(phase > Phase::Open && phase.advance(Phase::Open, cluster).await?)?;
+    guard::cluster::open(cluster).await?;
+    Ok(cluster.batch_execute("COMMIT").await?)
 }
 
 /// Rows were written with foreign keys off. Each query sees the source as it was at some commit.

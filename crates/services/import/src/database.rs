@@ -93,14 +93,19 @@ pub async fn copy_access(name: &str, source: &Client, cluster: &Client) -> Resul
     let mut findings = roles::copy(source, cluster).await?;
     hide(name, cluster).await?;
     let query = format!(
-        "SELECT format('ALTER DATABASE %I OWNER TO %s', {0}, datdba::regrole) FROM pg_database WHERE datname = current_database();
+        "SELECT format('ALTER DATABASE %I OWNER TO %s', {0}, datdba::regrole), NULL FROM pg_database WHERE datname = current_database();
          SELECT format('GRANT %s ON DATABASE %I TO %s', privilege_type, {0}, coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC'))
-           || CASE WHEN is_grantable THEN ' WITH GRANT OPTION' ELSE '' END
+           || CASE WHEN is_grantable THEN ' WITH GRANT OPTION' ELSE '' END, nullif(grantor, datdba)::regrole
          FROM pg_database, aclexplode(coalesce(datacl, acldefault('d', datdba))) WHERE datname = current_database()",
         literal(name)
     );
+    let by_grantor = |row: &sql::Row| match row.optional(1) {
+        Some(grantor) => sql::as_role(grantor, row.text(0)),
+        None => row.text(0).to_owned(),
+    };
+    let grants = sql::rows(source, &query).await?;
     cluster
-        .batch_execute(&sql::texts(source, &query).await?.join("; "))
+        .batch_execute(&sql::list(grants.iter().map(by_grantor), "; "))
         .await?;
     for statement in settings(name, source, cluster).await? {
         let refusal = sql::attempt(cluster, &statement).await?;

@@ -4,12 +4,18 @@
 //! source's catalog is digested as the import begins, and compared while it runs and at the cutover.
 //! Where maintenance such as `VACUUM FULL`, `REINDEX` and `TRUNCATE` leaves a catalog's rows alone,
 //! their `xmin` is digested, which shows even a change that was changed back.
+//!
+//! That digest is quick, and covers chosen columns of the catalogs. So the closed source is also dumped
+//! again, and the whole dump is compared with the one that the cluster was built from.
 
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
 use tokio_postgres::Client;
+use xxhash_rust::xxh3::xxh3_128;
 
+use crate::Endpoint;
+use crate::dump::{self, Statement};
 use crate::sql::{self, USER_SCHEMA, literal};
 use crate::state::State;
 
@@ -35,7 +41,6 @@ impl Definitions {
                UNION ALL SELECT name, i.xmin::text FROM relations r JOIN pg_inherits i ON inhrelid = r.oid
                UNION ALL SELECT name, w.xmin::text FROM relations r JOIN pg_rewrite w ON ev_class = r.oid
                UNION ALL SELECT name, p.xmin::text FROM relations r JOIN pg_policy p ON polrelid = r.oid
-               UNION ALL SELECT name, s::text FROM relations r JOIN pg_sequence s ON seqrelid = r.oid
                UNION ALL SELECT name, (t.oid, tgname, tgenabled, tgfoid, tgtype, tgattr, tgargs, tgqual)::text
                  FROM relations r JOIN pg_trigger t ON tgrelid = r.oid AND tgname <> 'ledgerline_import'
                UNION ALL SELECT name, (x.relname, indisunique, indisreplident, indkey, indclass, indexprs, indpred)::text
@@ -48,9 +53,9 @@ impl Definitions {
                  WHERE typnamespace IN (SELECT oid FROM schemas) AND typrelid = 0 AND typelem = 0
                UNION ALL SELECT 'type ' || enumtypid::regtype, xmin::text FROM pg_enum
                UNION ALL SELECT 'extension ' || extname, xmin::text FROM pg_extension
-               UNION ALL SELECT 'event trigger ' || evtname, xmin::text FROM pg_event_trigger
+               UNION ALL SELECT 'event trigger ' || evtname, xmin::text FROM pg_event_trigger WHERE evtname !~ '^ledgerline_import'
                UNION ALL SELECT 'default privileges', xmin::text FROM pg_default_acl
-               UNION ALL SELECT 'comments', description FROM pg_description WHERE objoid >= 16384
+               UNION ALL SELECT 'comments', description FROM pg_description WHERE objoid >= 16384 AND description !~ '^ledgerline_import_'
                UNION ALL SELECT 'large objects', '' WHERE EXISTS (SELECT FROM pg_largeobject_metadata))
              SELECT object, encode(sha256(convert_to(string_agg(fact, ' ' ORDER BY fact COLLATE \"C\"), 'UTF8')), 'base64')
              FROM facts GROUP BY object"
@@ -75,14 +80,29 @@ impl Definitions {
         ))
     }
 
+    /// Each statement of a dump stands for an object.
+    fn of_dump(schema: &[Statement]) -> Self {
+        let digest = |it: &Statement| format!("{:032x}", xxh3_128(it.sql.as_bytes()));
+        Self(
+            schema
+                .iter()
+                .map(|it| (it.headline(), digest(it)))
+                .collect(),
+        )
+    }
+
     pub async fn store(&self, cluster: &Client) -> Result<()> {
+        self.store_in("definitions", cluster).await
+    }
+
+    async fn store_in(&self, table: &str, cluster: &Client) -> Result<()> {
         let rows = self
             .0
             .iter()
             .map(|(object, digest)| format!("({}, '{digest}')", literal(object)));
         for rows in Vec::from_iter(rows).chunks(INSERT_ROWS) {
             let insert = format!(
-                "INSERT INTO ledgerline_import.definitions VALUES {}",
+                "INSERT INTO ledgerline_import.{table} VALUES {}",
                 rows.join(", ")
             );
             cluster.batch_execute(&insert).await?;
@@ -90,20 +110,21 @@ impl Definitions {
         Ok(())
     }
 
+    fn ensure_same(&self, now: &Self) -> Result<()> {
+        let changed = BTreeSet::from_iter(self.0.symmetric_difference(&now.0).map(|it| &it.0));
+        let more = match changed.len() {
+            0 => return Ok(()),
+            1..=MOST_NAMED => "",
+            _ => ", and more",
+        };
+        Err(change_of(
+            &(sql::list(changed.iter().take(MOST_NAMED), ", ") + more),
+        ))
+    }
+
     /// Fails unless the source still has these, and the publication that the import made.
     pub async fn check(&self, state: &State, source: &Client) -> Result<()> {
-        let now = Self::of_source(source).await?;
-        let changed = BTreeSet::from_iter(self.0.symmetric_difference(&now.0).map(|it| &it.0));
-        if !changed.is_empty() {
-            let more = if changed.len() > MOST_NAMED {
-                ", and more"
-            } else {
-                ""
-            };
-            return Err(change_of(
-                &(sql::list(changed.iter().take(MOST_NAMED), ", ") + more),
-            ));
-        }
+        self.ensure_same(&Self::of_source(source).await?)?;
         if state.position.is_some()
             && publication_digest(&state.name, source).await? != state.publication
         {
@@ -111,6 +132,24 @@ impl Definitions {
         }
         Ok(())
     }
+}
+
+pub async fn store_dump(schema: &[Statement], cluster: &Client) -> Result<()> {
+    Definitions::of_dump(schema)
+        .store_in("dumped", cluster)
+        .await
+}
+
+/// Fails unless pg_dump writes of the source what it did as the import began.
+pub async fn check_dump(source: &Endpoint, cluster: &Client) -> Result<()> {
+    let (then, now) = tokio::try_join!(
+        Definitions::select(
+            cluster,
+            "SELECT object, digest FROM ledgerline_import.dumped"
+        ),
+        dump::schema_of(source)
+    )?;
+    then.ensure_same(&Definitions::of_dump(&now))
 }
 
 pub fn change_of(objects: &str) -> anyhow::Error {

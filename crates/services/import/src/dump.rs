@@ -12,6 +12,22 @@ use tokio_postgres::Client;
 use crate::Endpoint;
 use crate::sql::{self, literal};
 
+/// The variables that pg_dump sets for its own sake.
+const PREAMBLE: [&str; 12] = [
+    "statement_timeout",
+    "lock_timeout",
+    "idle_in_transaction_session_timeout",
+    "transaction_timeout",
+    "client_encoding",
+    "standard_conforming_strings",
+    "check_function_bodies",
+    "xmloption",
+    "client_min_messages",
+    "row_security",
+    "default_tablespace",
+    "default_table_access_method",
+];
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
     BeforeCopy,
@@ -35,7 +51,7 @@ impl Statement {
     }
 }
 
-pub fn schema_of(source: &Endpoint) -> Result<Vec<Statement>> {
+pub async fn schema_of(source: &Endpoint) -> Result<Vec<Statement>> {
     let mut pg_dump = Command::new("pg_dump");
     pg_dump.args([
         "--schema-only",
@@ -47,10 +63,11 @@ pub fn schema_of(source: &Endpoint) -> Result<Vec<Statement>> {
         "--no-publications",
         "--no-subscriptions",
         "--exclude-schema",
-        crate::SCHEMA,
+        &format!("{}(_[0-9a-f]{{12}}|)", crate::SCHEMA),
     ]);
     source.aim(&mut pg_dump);
-    let output = match pg_dump.stdin(Stdio::null()).output() {
+    let run = move || pg_dump.stdin(Stdio::null()).output();
+    let output = match tokio::task::spawn_blocking(run).await? {
         Ok(output) => output,
         Err(error) if error.kind() == ErrorKind::NotFound => {
             bail!(
@@ -80,15 +97,21 @@ fn statements(script: &str) -> Result<Vec<Statement>> {
             .replace(&format!("\\unrestrict {key}"), ""),
         None => script.to_owned(),
     };
-    let mut statements = Vec::new();
+    let (mut statements, mut grantor) = (Vec::new(), None);
     for text in pg_query::split_with_parser(&script)? {
         let words = words(text)?;
-        if let (Some(stage), Some(first)) = (stage(&words), words.first()) {
-            let start = first.as_ptr().addr() - text.as_ptr().addr();
-            statements.push(Statement {
+        let Some(first) = words.first() else {
+            continue;
+        };
+        let text = &text[first.as_ptr().addr() - text.as_ptr().addr()..];
+        // These two surround a grant that was not made by the object's owner.
+        match words[..] {
+            ["SET", "SESSION", "AUTHORIZATION", role] => grantor = Some(role),
+            ["RESET", "SESSION", "AUTHORIZATION"] => grantor = None,
+            _ => statements.extend(stage(&words).map(|stage| Statement {
                 stage,
-                sql: text[start..].to_owned(),
-            });
+                sql: grantor.map_or(text.to_owned(), |role| sql::as_role(role, text)),
+            })),
         }
     }
     Ok(statements)
@@ -116,9 +139,10 @@ fn stage(words: &[&str]) -> Option<Stage> {
     };
     match words {
         // The importer's sessions have their own settings.
-        ["SET" | "SELECT", ..] => None,
-        // An earlier import has closed this source.
-        _ if has(&["TRIGGER", crate::SCHEMA]) => None,
+        ["SET", variable, "=", ..] if PREAMBLE.contains(variable) => None,
+        ["SELECT", "pg_catalog", ".", "set_config", ..] => None,
+        // These are parts of the source's guard.
+        _ if has(&["TRIGGER", crate::SCHEMA]) || has(&["TRIGGER", "ledgerline_import_end"]) => None,
         ["ALTER", "TABLE" | "INDEX" | "MATERIALIZED", ..] if is_tuning() => None,
         ["CREATE" | "ALTER", "STATISTICS", ..] | ["COMMENT", "ON", "STATISTICS", ..] => None,
         ["ALTER", .., "NOT", "VALID"] | ["COMMENT", "ON", "CONSTRAINT", ..] => {
@@ -166,7 +190,7 @@ mod tests {
 
     #[test]
     fn names_and_bodies_do_not_pass_for_keywords() {
-        let script = "\\restrict k1\nSET a = 1;\n-- Name: x; Type: y\n\
+        let script = "\\restrict k1\nSET lock_timeout = 0;\n-- Name: x; Type: y\n\
             CREATE FUNCTION f() RETURNS int LANGUAGE sql BEGIN ATOMIC SELECT 1; SELECT 2; END;\n\
             ALTER TABLE \"ENABLE\" ADD CONSTRAINT \"NOT VALID\" CHECK (a <> 'SET STORAGE;');\n\
             ALTER TABLE t ADD CONSTRAINT c CHECK (a > 0) NOT VALID;\n\

@@ -34,10 +34,13 @@ const SETTINGS: &str = "
     SET array_nulls = on; SET row_security = off; SET synchronous_commit = local;
     SET statement_timeout = 0; SET lock_timeout = 0; SET client_min_messages = warning;
     SET idle_in_transaction_session_timeout = 0; SET idle_session_timeout = 0;
-    SET default_transaction_read_only = off; SET default_transaction_isolation = 'read committed'";
-/// So that the source soon frees the locks and the slot of an importer whose machine has died.
-const SOURCE_SETTINGS: &str =
-    "SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4";
+    SET default_transaction_read_only = off; SET default_transaction_isolation = 'read committed';
+    SET ledgerline_import.is_importer = 'on'";
+/// With these the source soon frees the locks and the slot of an importer whose machine has died, and
+/// its event triggers do not fire for the importer's own DDL.
+const SOURCE_SETTINGS: &str = "
+    SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4;
+    SELECT set_config('session_replication_role', 'replica', false) WHERE current_setting('is_superuser') = 'on'";
 /// The source's triggers and foreign keys have already had their effects. No statement is logged,
 /// since some hold password verifiers.
 const CLUSTER_SETTINGS: &str = "SET session_replication_role = replica;

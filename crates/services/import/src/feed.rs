@@ -90,6 +90,14 @@ impl Feed {
         }
     }
 
+    /// Waits until a transaction has begun to arrive.
+    pub async fn wait_for_changes(&self) {
+        let is_idle = |(message, _): &(Message, usize)| matches!(message, Message::Idle(_));
+        while self.queue.borrow().iter().all(is_idle) {
+            self.has_messages.notified().await;
+        }
+    }
+
     /// Between transactions, the LSN below which all has been taken, if the next message has come.
     pub fn next_boundary(&self) -> Option<Lsn> {
         match self.queue.borrow().front()? {

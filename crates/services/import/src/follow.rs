@@ -15,7 +15,7 @@ use crate::feed::Feed;
 use crate::pgoutput::{Change, Message};
 use crate::state::{self, Lock, Phase, Sides, State};
 use crate::tables::Table;
-use crate::{Lsn, apply, definitions};
+use crate::{Lsn, apply, continuity, definitions};
 
 /// How much of the feed is netted before it is written.
 const PART_BYTES: usize = 8 << 20;
@@ -25,6 +25,8 @@ const READ_BACK_ROWS: (usize, usize) = (8, 2048);
 /// A batch takes no further transaction once it is this old.
 const BATCH_TIME: Duration = Duration::from_millis(250);
 const STOPPED_PAUSE: Duration = Duration::from_millis(20);
+/// Setting the witness moves the source's log, which makes for another batch. So an idle import is paced.
+const IDLE_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Follower<'a> {
     sides: &'a Sides,
@@ -94,9 +96,14 @@ impl<'a> Follower<'a> {
                 );
             }
         }
-        self.write_part(cluster).await?;
+        tokio::try_join!(
+            self.write_part(cluster),
+            continuity::advance_witness(&state, source)
+        )?;
         // A `verify` that was killed has left its stop behind.
-        if is_stopped && !state.is_held(Lock::Operator, source).await? {
+        let is_idle = assignments.is_empty();
+        let is_awaited = (is_stopped || is_idle) && state.is_held(Lock::Operator, source).await?;
+        if is_stopped && !is_awaited {
             assignments += "stop_at = NULL, ";
         }
         State::update(cluster, &format!("{assignments}position = {position}")).await?;
@@ -104,6 +111,8 @@ impl<'a> Follower<'a> {
         self.feed.stored.set(position);
         if is_stopped {
             tokio::time::sleep(STOPPED_PAUSE).await;
+        } else if is_idle && !is_awaited {
+            let _either_way = tokio::time::timeout(IDLE_PAUSE, self.feed.wait_for_changes()).await;
         }
         Ok(state.phase)
     }

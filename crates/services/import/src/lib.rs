@@ -14,11 +14,13 @@
 //! - The slot is confirmed only up to a position that has been stored.
 //! - At most one side takes applications' writes (`guard`). A side is opened only after the other has
 //!   been closed and drained.
+//! - Before either side is opened, the source is shown to have all that it had (`continuity`).
 //! - A password is never put in an argument, an error or a server's log.
 
 mod apply;
 mod changes;
 mod check;
+mod continuity;
 mod copy;
 mod cutover;
 mod database;

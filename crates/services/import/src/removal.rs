@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use tokio_postgres::Client;
 
 use crate::state::{Lock, Phase, Sides};
-use crate::{Import, retry, roles, sql, way_back};
+use crate::{Import, continuity, guard, retry, roles, sql, way_back};
 
 const DROP_ATTEMPTS: usize = 200;
 const DROP_PAUSE: Duration = Duration::from_millis(50);
@@ -48,7 +48,12 @@ impl Import<'_> {
             .take_lock(Lock::Run, source)
             .await
             .map_err(|_| anyhow::anyhow!("`import run` is still running\nhint: stop it first"))?;
-        self.open_source(source).await?;
+        ensure!(
+            state.phase != Phase::Returned
+                || !guard::source::is_closed_by(&state.name, source).await?,
+            "the source has not been opened again, so it may lack some of the cluster's writes\nhint: run `ledgerline import cutover --undo` first"
+        );
+        self.open_source(&sides, None).await?;
         way_back::remove(&sides).await?;
         drop_feed(&sides).await?;
         let (roles, beside) = (roles::made(cluster).await?, self.connect_beside().await?);
@@ -86,9 +91,10 @@ impl Import<'_> {
     }
 }
 
-/// Drops the source's slot and publication, if they are there.
+/// Drops the source's slot, witness and publication, if they are there.
 pub async fn drop_feed(Sides { source, state, .. }: &Sides) -> Result<()> {
     drop_slot(&state.name, source).await?;
+    continuity::drop_witness(state, source).await?;
     Ok(source
         .batch_execute(&format!("DROP PUBLICATION IF EXISTS {}", state.name))
         .await?)

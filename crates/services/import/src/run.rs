@@ -14,17 +14,16 @@ use crate::dump::{self, Stage};
 use crate::feed::Feed;
 use crate::follow::Follower;
 use crate::retry::Transient;
-use crate::sequences::SequenceCopier;
 use crate::sql::{self, literal};
 use crate::state::{self, Lock, Phase, Sides, State};
 use crate::tables::{self, Table};
-use crate::{Import, Lsn, copy, database, guard, roles};
+use crate::{Import, Lsn, continuity, copy, database, guard, roles, sequences};
 
 /// The schema is compared this often, or less if that would keep a connection busy for a tenth of the time.
 const WATCH_EVERY: Duration = Duration::from_secs(1);
 /// With the pauses between them, these last for about six seconds.
 const FIRST_ATTEMPTS: usize = 7;
-const BEGIN_AGAIN: &str = "hint: run `ledgerline import abandon`, and begin again";
+pub const BEGIN_AGAIN: &str = "hint: run `ledgerline import abandon`, and begin again";
 
 impl Import<'_> {
     /// Returns once the cluster has been opened.
@@ -72,8 +71,9 @@ impl Import<'_> {
         database::hide(&self.cluster.database, &cluster).await?;
         roles::copy(&source, &cluster).await?;
         dump::install(&schema, &cluster).await?;
-        guard::close_cluster("it is still being imported", &cluster).await?;
+        guard::cluster::close("it is still being imported", &cluster).await?;
         definitions.store(&cluster).await?;
+        definitions::store_dump(&schema, &cluster).await?;
         Ok(cluster.batch_execute("COMMIT").await?)
     }
 
@@ -85,7 +85,7 @@ impl Import<'_> {
             Phase::Returning | Phase::Returned => {
                 bail!("this import's cutover has been undone\n{BEGIN_AGAIN}")
             }
-            _ => {}
+            _ => state.ensure_provable()?,
         }
         let mut sides = match self.sides(Lock::Run).await {
             // The source may not yet have noticed that this run's last connection is lost.
@@ -129,6 +129,7 @@ impl Import<'_> {
         }
         let sides = &*sides;
         let position = check_slot(sides).await?;
+        continuity::check_witness(sides).await?;
         let watcher = self.source.connect().await?;
         let watch = async {
             loop {
@@ -180,7 +181,7 @@ impl Import<'_> {
             source, cluster, ..
         }: &Sides,
     ) -> Result<()> {
-        SequenceCopier::default().copy(source, cluster).await?;
+        sequences::set(&sequences::read(source).await?, cluster).await?;
         database::refresh_views(source, cluster).await?;
         cluster.batch_execute("BEGIN").await?;
         state::still(Phase::Copying.advance(Phase::Following, cluster).await?)?;
@@ -225,6 +226,8 @@ async fn publish(
         "SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots WHERE slot_name = '{name}'"
     );
     let start: Lsn = sql::row(source, &start).await?.number(0)?;
+    continuity::create_witness(state, source).await?;
+    continuity::advance_witness(state, source).await?;
     let digest = literal(&definitions::publication_digest(name, source).await?);
     State::update(
         cluster,
@@ -251,7 +254,7 @@ async fn check_slot(Sides { source, state, .. }: &Sides) -> Result<Lsn> {
         state.position.context("the import has no position")?,
     );
     let query = format!(
-        "SELECT confirmed_flush_lsn - '0/0', pg_current_wal_lsn() - '0/0' FROM pg_replication_slots
+        "SELECT confirmed_flush_lsn - '0/0' FROM pg_replication_slots
          WHERE slot_name = '{name}' AND wal_status <> 'lost'"
     );
     let Some(slot) = sql::rows(source, &query).await?.pop() else {
@@ -262,10 +265,6 @@ async fn check_slot(Sides { source, state, .. }: &Sides) -> Result<Lsn> {
     ensure!(
         slot.number::<Lsn>(0)? <= position,
         "the source's slot {name} has moved past changes that the cluster lacks\n{BEGIN_AGAIN}"
-    );
-    ensure!(
-        slot.number::<Lsn>(1)? >= position,
-        "the source has lost commits that the cluster has applied\n{BEGIN_AGAIN}"
     );
     Ok(position)
 }

@@ -9,8 +9,7 @@ use tokio_postgres::{Client, SimpleQueryMessage, SimpleQueryRow};
 use crate::retry;
 
 /// Passes the rows of `pg_namespace n` that hold a user's permanent objects.
-pub const USER_SCHEMA: &str =
-    "n.nspname !~ '^pg_' AND n.nspname NOT IN ('information_schema', 'ledgerline_import')";
+pub const USER_SCHEMA: &str = "n.nspname !~ '^(pg_|ledgerline_import(_[0-9a-f]{12})?$)' AND n.nspname <> 'information_schema'";
 
 /// Passes the object `oid` of a system `catalog`, unless an extension has made it.
 pub fn not_of_an_extension(catalog: &str, oid: &str) -> String {
@@ -41,6 +40,11 @@ pub fn literal(text: &str) -> String {
     postgres_protocol::escape::escape_literal(text)
 }
 
+/// Runs `statement` as `role`, which is already quoted. A grant then has that role as its grantor.
+pub fn as_role(role: &str, statement: &str) -> String {
+    format!("SET ROLE {role}; {statement}; RESET ROLE")
+}
+
 pub fn list(items: impl IntoIterator<Item: Display>, separator: &str) -> String {
     Vec::from_iter(items.into_iter().map(|it| it.to_string())).join(separator)
 }
@@ -48,6 +52,10 @@ pub fn list(items: impl IntoIterator<Item: Display>, separator: &str) -> String 
 pub struct Row(SimpleQueryRow);
 
 impl Row {
+    pub fn width(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn optional(&self, column: usize) -> Option<&str> {
         self.0.get(column)
     }

@@ -8,16 +8,18 @@ use tokio_postgres::error::SqlState;
 
 use crate::endpoint::Session;
 use crate::sql::{self, literal};
-use crate::{Import, Lsn, retry};
+use crate::{Import, Lsn, guard, retry};
 
 const TABLES: &str = "
     CREATE SCHEMA ledgerline_import;
     CREATE TABLE ledgerline_import.state (
       one int PRIMARY KEY DEFAULT 1, name text NOT NULL, source text NOT NULL, phase text NOT NULL,
       position bigint, stop_at bigint, committed_at timestamptz, publication text,
-      has_way_back boolean NOT NULL DEFAULT false, failure text);
+      has_way_back boolean NOT NULL DEFAULT false, failure text, source_started_at text);
     -- The source's catalog as the import began: see `definitions`.
     CREATE TABLE ledgerline_import.definitions (object text NOT NULL, digest text NOT NULL);
+    -- Each statement that pg_dump wrote of it then.
+    CREATE TABLE ledgerline_import.dumped (object text NOT NULL, digest text NOT NULL);
     -- The statements of the schema that are held back: see `dump`.
     CREATE TABLE ledgerline_import.statements (number int PRIMARY KEY, stage text NOT NULL, sql text NOT NULL);
     -- The roles that this import has made, and so keeps like the source's.
@@ -25,6 +27,9 @@ const TABLES: &str = "
     -- Each table's snapshot, and the pieces of it that have been copied: see `copy`.
     CREATE TABLE ledgerline_import.tables (oid bigint PRIMARY KEY, snapshot bigint NOT NULL, chunks bigint NOT NULL);
     CREATE TABLE ledgerline_import.chunks (oid bigint, number bigint, rows bigint NOT NULL, PRIMARY KEY (oid, number))";
+
+/// How many columns `ledgerline_import.state` had in that release.
+const COLUMNS_IN_0_5_0: usize = 10;
 
 const POLL_EVERY: Duration = Duration::from_millis(10);
 /// How long the source may take to notice that the last holder of a lock has been killed.
@@ -108,6 +113,10 @@ pub struct State {
     pub has_way_back: bool,
     /// Why `run` last stopped.
     pub failure: Option<String>,
+    /// When the source's server had started, as of the cutover.
+    pub source_started_at: Option<String>,
+    /// Whether release 0.5.0 began it, and so left no witness on the source and no dump to compare.
+    pub is_from_0_5_0: bool,
 }
 
 impl State {
@@ -133,23 +142,36 @@ impl State {
     }
 
     async fn select(cluster: &Client, locking: &str) -> Result<Self> {
-        let query = format!(
-            "SELECT name, source, phase, position, stop_at, committed_at, publication, has_way_back, failure
-             FROM ledgerline_import.state WHERE one = 1 {locking}"
-        );
+        let query = format!("SELECT * FROM ledgerline_import.state WHERE one = 1 {locking}");
         let row = sql::row(cluster, &query).await?;
-        let phase = Phase::ALL.into_iter().find(|it| it.name() == row.text(2));
+        let phase = Phase::ALL.into_iter().find(|it| it.name() == row.text(3));
+        let is_from_0_5_0 = row.width() == COLUMNS_IN_0_5_0;
         Ok(Self {
-            name: row.text(0).to_owned(),
-            source: row.text(1).to_owned(),
+            name: row.text(1).to_owned(),
+            source: row.text(2).to_owned(),
             phase: phase.context("this import was begun by another release")?,
-            position: row.number(3).ok(),
-            stop_at: row.number(4).ok(),
-            committed_at: row.optional(5).map(String::from),
-            publication: row.text(6).to_owned(),
-            has_way_back: row.is_true(7),
-            failure: row.optional(8).map(String::from),
+            position: row.number(4).ok(),
+            stop_at: row.number(5).ok(),
+            committed_at: row.optional(6).map(String::from),
+            publication: row.text(7).to_owned(),
+            has_way_back: row.is_true(8),
+            failure: row.optional(9).map(String::from),
+            source_started_at: match is_from_0_5_0 {
+                true => None,
+                false => row.optional(10).map(String::from),
+            },
+            is_from_0_5_0,
         })
+    }
+
+    /// Fails if this import cannot be carried on to a cutover.
+    pub fn ensure_provable(&self) -> Result<()> {
+        ensure!(
+            !self.is_from_0_5_0,
+            "release 0.5.0 began this import, and kept nothing to prove that the source has lost no commit since\n{}",
+            crate::run::BEGIN_AGAIN
+        );
+        Ok(())
     }
 
     pub async fn update(cluster: &Client, assignments: &str) -> Result<()> {
@@ -292,6 +314,9 @@ impl Import<'_> {
         state.check_source(&source).await?;
         state.take_lock(lock, &source).await?;
         let state = State::read(&cluster).await?;
+        if state.is_from_0_5_0 && (Phase::CuttingOver..Phase::Returned).contains(&state.phase) {
+            guard::source::adopt(&state.name, &source).await?;
+        }
         Ok(Sides {
             source,
             cluster,

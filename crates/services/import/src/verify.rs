@@ -59,7 +59,6 @@ impl Import<'_> {
 
     async fn verify_once(&self) -> Result<Vec<Comparison>> {
         let sides = self.sides(Lock::Operator).await?;
-        let tables = tables::read(&sides.source).await?;
         let snapshot = match sides.state.phase {
             Phase::Copying | Phase::Following | Phase::CuttingOver => self.align(&sides).await?,
             Phase::Open if sides.state.has_way_back => self.align_way_back(&sides).await?,
@@ -67,7 +66,25 @@ impl Import<'_> {
                 "neither side follows the other any more, so there is no moment at which to compare them"
             ),
         };
-        // The transaction that `align` has begun stays open, and lends its snapshot.
+        self.compare_all(&sides, &snapshot).await
+    }
+
+    /// Compares a closed cluster with a source that has stopped changing. Returns the tables that differ.
+    pub(crate) async fn compare_at_rest(&self, sides: &Sides) -> Result<Vec<Comparison>> {
+        let snapshot = Snapshot::take(&self.source).await?;
+        sides
+            .cluster
+            .batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY")
+            .await?;
+        let mut comparisons = self.compare_all(sides, &snapshot).await?;
+        sides.cluster.batch_execute("COMMIT").await?;
+        comparisons.retain(|it| !it.differences.is_empty());
+        Ok(comparisons)
+    }
+
+    /// `sides.cluster` is in a transaction, which stays open and lends its snapshot.
+    async fn compare_all(&self, sides: &Sides, snapshot: &Snapshot) -> Result<Vec<Comparison>> {
+        let tables = tables::read(&sides.source).await?;
         let exported = sql::row(&sides.cluster, "SELECT pg_export_snapshot()").await?;
         let begin = format!(
             "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY; SET TRANSACTION SNAPSHOT '{}'",

@@ -5,6 +5,7 @@ mod advisory;
 mod blind_draws;
 mod cluster;
 mod draws;
+mod import_guard;
 mod profiles;
 mod replication;
 mod sequence;

@@ -147,6 +147,8 @@ impl Context<'_> {
         if others.iter().any(|oid| latest.gate(*oid).is_some()) {
             latest = self.lock_sequences(&others).await?;
         }
+        // This follows each draw, so a number counts only if it was drawn before its database was closed.
+        (self.session_state).refuse_sequences_if_closed(&latest, others.iter().copied())?;
         draft.borrow_mut().note_draw((known, &latest), &others)?;
         Ok(match is_author || draft.borrow().has_temporary() {
             true => with_sequences(known, &latest, &others),
@@ -235,6 +237,8 @@ impl Services<'_> {
     ) -> Result<(), Failure> {
         if !sequence.oid.is_temporary() {
             self.session_state.refuse_if_read_only("nextval()")?;
+            (self.session_state)
+                .refuse_sequences_if_closed(self.catalog, [sequence.oid].into_iter())?;
         }
         let end = values.len() + count;
         let epoch = self.executor.coordinator.likely_catalog();

@@ -482,7 +482,9 @@ impl Variables {
             return self.set_access(rule::access(&text), moment);
         }
         if name == ISOLATION.name {
-            return self.set_isolation(rule::isolation(&text), moment);
+            // A reset asks for the session's default, which names a level only if its client has.
+            let is_named = !is_reset || self.current.borrow().is_isolation_named;
+            return self.set_isolation(rule::isolation(&text), is_named, moment);
         }
         if name == DEFERRABLE.name {
             if !is_reset && moment == Moment::AfterQuery && *text != *self.get(&DEFERRABLE) {
@@ -519,13 +521,18 @@ impl Variables {
         Ok(())
     }
 
-    fn set_isolation(&self, level: IsolationLevel, moment: Moment) -> Result<(), SqlError> {
+    fn set_isolation(
+        &self,
+        level: IsolationLevel,
+        is_named: bool,
+        moment: Moment,
+    ) -> Result<(), SqlError> {
         if level != self.isolation() && moment == Moment::AfterQuery {
             let message = "SET TRANSACTION ISOLATION LEVEL must be called before any query";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
         self.isolation.set(level);
-        self.is_isolation_named.set(true);
+        self.is_isolation_named.set(is_named);
         Ok(())
     }
 

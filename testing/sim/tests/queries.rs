@@ -265,7 +265,7 @@ fn a_simple_function_costs_what_its_body_would() {
         let functions = "
             CREATE FUNCTION tenant() RETURNS int LANGUAGE sql STABLE AS $$SELECT current_setting('app.tenant')::int$$;
             CREATE FUNCTION is_large(amount int) RETURNS bool LANGUAGE sql AS 'SELECT amount > 5';
-            CREATE FUNCTION email_of(int) RETURNS text LANGUAGE sql STABLE AS 'SELECT email FROM accounts WHERE id = $1';
+            CREATE FUNCTION either(anyelement, anyelement) RETURNS anyelement LANGUAGE sql AS 'SELECT coalesce($1, $2)';
             CREATE FUNCTION entries_after(int) RETURNS SETOF entries LANGUAGE sql STABLE AS 'SELECT * FROM entries WHERE at > $1';
             SET app.tenant = 7";
         db.execute(functions).await.unwrap();
@@ -279,8 +279,8 @@ fn a_simple_function_costs_what_its_body_would() {
                 "SELECT count(*) FROM entries WHERE amount > 5",
             ),
             (
-                "SELECT email_of(id) FROM jobs",
-                "SELECT (SELECT email FROM accounts WHERE id = jobs.id LIMIT 1) FROM jobs",
+                "SELECT either((SELECT email FROM accounts WHERE id = jobs.id), 'none') FROM jobs",
+                "SELECT coalesce((SELECT email FROM accounts WHERE id = jobs.id), 'none') FROM jobs",
             ),
             (
                 "SELECT amount FROM entries_after(5) WHERE id = 9",

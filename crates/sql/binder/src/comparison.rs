@@ -250,17 +250,4 @@ impl Scope<'_> {
         let any = Operation::Any(Test::Compare(Comparison::Equal));
         Ok(Expr::Apply(any, operands))
     }
-
-    pub fn between(
-        &mut self,
-        subject: &Expression,
-        low: &Expression,
-        high: &Expression,
-    ) -> Bound<Typed> {
-        let sides = vec![
-            self.infix(">=", subject, low)?.expr,
-            self.infix("<=", subject, high)?.expr,
-        ];
-        Ok(boolean(Operation::And, sides))
-    }
 }

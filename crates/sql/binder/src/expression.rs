@@ -5,6 +5,7 @@ use std::slice::from_ref;
 use types::{Expr, Operation, SqlError, SqlState, Type, Value, wire};
 
 use crate::Bound;
+use crate::between::Bounds;
 use crate::coerce::common_modifier;
 use crate::collation::Derivation;
 use crate::comparison::boolean;
@@ -77,8 +78,8 @@ impl Scope<'_> {
             Expression::IsDistinct(pair) => self.is_distinct(pair),
             Expression::NullIf(pair) => self.null_if(pair),
             Expression::In(subject, candidates) => self.is_among(subject, candidates),
-            Expression::Between(all) => self.between(&all[0], &all[1], &all[2]),
-            Expression::BetweenEither(operands) => self.between_either(operands),
+            Expression::Between(all) => self.between(all, Bounds::InOrder),
+            Expression::BetweenEither(operands) => self.between(operands, Bounds::EitherWay),
             Expression::Case(case) => self.case(case),
             Expression::Coalesce(operands) => {
                 self.choice("COALESCE", Operation::Coalesce, operands)
@@ -137,14 +138,6 @@ impl Scope<'_> {
         Ok(boolean(operation, operands.collect::<Bound<_>>()?))
     }
 
-    fn between_either(&mut self, [subject, one, other]: &[Expression; 3]) -> Bound<Typed> {
-        let ways = vec![
-            self.between(subject, one, other)?.expr,
-            self.between(subject, other, one)?.expr,
-        ];
-        Ok(boolean(Operation::Or, ways))
-    }
-
     fn choice(
         &mut self,
         name: &str,
@@ -172,7 +165,12 @@ impl Scope<'_> {
             conditions.push(match &case.subject {
                 None => self.condition("CASE/WHEN", when)?,
                 Some(subject) => {
+                    let uses = self.inputs.variable_uses.len();
                     let subject = bound_once.take().map_or_else(|| self.bind(subject), Ok)?;
+                    // It is written once, however often it is bound.
+                    if !results.is_empty() {
+                        self.inputs.variable_uses.truncate(uses);
+                    }
                     self.inputs.count_expressions(subject.expr.node_count())?;
                     bound_once = self.is_bound_once(&subject.expr).then(|| subject.clone());
                     let collation = subject.collation.implicit();

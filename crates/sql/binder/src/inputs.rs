@@ -36,6 +36,10 @@ pub struct Inputs {
     pub environment: Option<std::rc::Rc<crate::Environment>>,
     /// The slots of those that it reads, by parameter.
     pub variables: Vec<usize>,
+    /// See [`crate::BoundStatement::variable_uses`].
+    pub variable_uses: Vec<usize>,
+    /// How many `BETWEEN`s are around what is being bound.
+    pub betweens: usize,
     /// See [`crate::BoundStatement::input_checks`].
     pub checks: Vec<Expr>,
     /// Whether those will be made. They are not for the arguments of `EXECUTE`, nor for a definition's text.
@@ -58,6 +62,8 @@ impl Inputs {
             time_literals: TimeLiterals::Absolute,
             environment: None,
             variables: Vec::new(),
+            variable_uses: Vec::new(),
+            betweens: 0,
             checks: Vec::new(),
             are_checks_made: false,
             interval_fields: Default::default(),
@@ -73,6 +79,7 @@ impl Inputs {
 
     /// The parameter that stands for a variable.
     pub fn parameter_for(&mut self, variable: usize, ty: Type) -> usize {
+        self.variable_uses.push(variable);
         let known = self.variables.iter().position(|it| *it == variable);
         let index = known.unwrap_or_else(|| {
             self.variables.push(variable);

@@ -12,6 +12,7 @@
 
 pub mod algebra;
 mod any_style;
+mod between;
 mod call;
 mod coerce;
 mod collation;
@@ -57,7 +58,7 @@ pub use relation::upkeep;
 pub use routine::{
     Environment, FieldModifiers, ValueType, VariableName, bind_in_body, conversion,
     declared_collation, declared_type, fields_of, inline_calls, read_templates, row_type_of,
-    support_call, with_renewed_calls,
+    settle, support_call, with_renewed_calls,
 };
 pub use type_name::{named_type, parameter_type};
 pub use write::{
@@ -84,12 +85,16 @@ pub struct BoundStatement {
     pub slots: usize,
     /// Whether it is one of a routine's statements.
     pub is_in_routine: bool,
+    /// Whether that routine takes only its first row, as `SELECT .. INTO` does.
+    pub gives_first_row: bool,
     /// Present if it is the query of a routine's loop or cursor.
     pub between_rows: Option<BetweenRows>,
     /// That of the session for which it was bound.
     pub replication_role: catalog::ReplicationRole,
     /// In a routine, the variable that each parameter stands for.
     pub variables: Vec<parser::ast::plpgsql::Slot>,
+    /// In a routine, the variable that each use of one in its text names.
+    pub variable_uses: Vec<parser::ast::plpgsql::Slot>,
     /// To be evaluated before it runs, for the errors of their domains.
     pub input_checks: Vec<Expr>,
     /// The indexes whose calls could give other results than the same calls in this statement.
@@ -98,11 +103,9 @@ pub struct BoundStatement {
     pub permit: Rc<Permit>,
 }
 
-/// What a routine does between the rows that it takes from a query.
-#[derive(Clone)]
+/// How a routine takes the rows of a query, between which it may do anything.
+#[derive(Clone, Copy)]
 pub struct BetweenRows {
-    /// The PL/pgSQL that may run meanwhile.
-    pub code: Rc<str>,
     /// True if a row's error must not be raised until the routine asks for that row.
     pub defers_errors: bool,
 }
@@ -180,6 +183,7 @@ fn bind_with(
     let is_in_routine = inputs.environment.is_some();
     let again = inputs.for_another_try();
     let variables = std::mem::take(&mut inputs.variables);
+    let variable_uses = std::mem::take(&mut inputs.variable_uses);
     let input_checks = std::mem::take(&mut inputs.checks);
     let interval_fields = std::mem::take(&mut inputs.interval_fields);
     let parameters = inputs.finish()?;
@@ -199,9 +203,11 @@ fn bind_with(
         work,
         is_explained: false,
         is_in_routine,
+        gives_first_row: false,
         between_rows: None,
         replication_role: names.replication_role,
         variables,
+        variable_uses,
         input_checks,
         nested,
         slots,

@@ -3,11 +3,10 @@
 //! The engine's `execute::batch` does that. It sees every key that such a statement touches, since the
 //! statement reads no row but by changing or locking it.
 
-use base::Key;
-use types::{Echo, Expr, Operation, Service, Value};
+use types::{Echo, Expr, Operation, Service};
 
 use crate::fitness::exprs_of;
-use crate::{Given, Insert, Keys, Method, Mutate, Plan, Root, Write};
+use crate::{Given, Insert, Keys, Method, Plan, Root, Write};
 
 /// A write that may be run in a batch.
 #[derive(Clone, Copy)]
@@ -56,20 +55,6 @@ impl Batchable {
             may_share_rows,
             draws_numbers: evaluated_by(write).any(draws),
         })
-    }
-}
-
-impl Write {
-    /// The only existing rows that a run with these parameters can change, if that is known beforehand.
-    pub fn rows_named(&self, parameters: &[Value]) -> Option<Vec<Key>> {
-        match &self.method {
-            Method::Insert(Insert { upsert: None, .. }) => Some(Vec::new()),
-            Method::Mutate(Mutate {
-                keys: Keys::Named(access),
-                ..
-            }) if !self.target.may_act_on_children(&self.assigned) => access.keys(parameters).ok(),
-            _ => None,
-        }
     }
 }
 

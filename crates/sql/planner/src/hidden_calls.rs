@@ -1,12 +1,14 @@
 //! Tells whether a routine that is not volatile may call one that is, as PostgreSQL allows.
 //!
 //! A quoted body is bound only as it runs. So every word in it counts as a call of all the functions
-//! and views of that name, in any schema. A false alarm costs only speed.
+//! and views of that name, built in or in any schema. A routine is cleared only if none of those is volatile,
+//! and if it runs no query that is not in its text. A false alarm costs speed. A miss would let its calls be
+//! hoisted or made ahead of their turn.
 
 use std::collections::BTreeSet;
 
 use catalog::{Body, Catalog, Oid, Routine, RoutineKind, Support};
-use types::Expr;
+use types::{Expr, Function, Operation, Type, Volatility};
 
 /// As in PostgreSQL, a longer name is cut short.
 const MAX_NAME_BYTES: usize = 63;
@@ -20,22 +22,39 @@ pub(crate) fn may_call_volatile(routine: Oid, catalog: &Catalog) -> bool {
         if !seen.insert(oid) {
             continue;
         }
-        if catalog.routine(oid).is_some_and(|it| it.is_volatile()) {
-            return true;
-        }
-        match used_by(oid, &INDIRECTIONS, catalog) {
-            Some(callees) => unseen.extend(callees),
-            None => return (catalog.routines()).any(|it| it.is_volatile() && is_for_queries(it)),
+        match used_by(oid, catalog) {
+            Some(callees) if !is_volatile_itself(oid, catalog) => unseen.extend(callees),
+            _ => return true,
         }
     }
     false
 }
 
+/// Whether a routine or a view is marked as volatile, or may call a built-in function that is.
+fn is_volatile_itself(oid: Oid, catalog: &Catalog) -> bool {
+    let is_volatile = |operation| matches!(operation, Operation::Service(it) if it.volatility() == Volatility::Volatile);
+    let names_one = |text: &str| {
+        words_of(&text.to_ascii_lowercase())
+            .flat_map(Function::named)
+            .any(|function| function.operation(Type::Record).is_some_and(is_volatile))
+    };
+    let Some(routine) = catalog.routine(oid) else {
+        return catalog.view(oid).is_some_and(|it| names_one(&it.query));
+    };
+    let mut defaults = routine.parameters.iter().flat_map(|it| &it.default);
+    routine.is_volatile()
+        || defaults.any(|it| it.0.contains(&is_volatile))
+        || match &routine.body {
+            Body::PlPgSql(text) | Body::Sql(text) | Body::Standard { text, .. } => names_one(text),
+            Body::Aggregate(_) => false,
+        }
+}
+
 /// The objects that a routine or a view may use directly. `None` if it may use any, as a body in PL/pgSQL
-/// may that has one of the `indirections`.
-pub(crate) fn used_by(oid: Oid, indirections: &[&str], catalog: &Catalog) -> Option<Vec<Oid>> {
+/// may that has one of the [`INDIRECTIONS`].
+fn used_by(oid: Oid, catalog: &Catalog) -> Option<Vec<Oid>> {
     match (catalog.routine(oid), catalog.view(oid)) {
-        (Some(routine), _) => callees_of(routine, indirections, catalog),
+        (Some(routine), _) => callees_of(routine, catalog),
         (_, Some(view)) => named_in(&view.query, &[], catalog).map(|mut named| {
             named.extend(&view.mentions);
             named.extend(view.sources.iter().map(|it| it.relation));
@@ -73,11 +92,11 @@ pub(crate) fn calls_in<'e>(exprs: impl IntoIterator<Item = &'e Expr>) -> Vec<Oid
     calls
 }
 
-fn callees_of(routine: &Routine, indirections: &[&str], catalog: &Catalog) -> Option<Vec<Oid>> {
+fn callees_of(routine: &Routine, catalog: &Catalog) -> Option<Vec<Oid>> {
     let defaults = routine.parameters.iter().flat_map(|it| &it.default);
     let mut callees = calls_in(defaults.map(|it| &it.0));
     match &routine.body {
-        Body::PlPgSql(text) => callees.extend(named_in(text, indirections, catalog)?),
+        Body::PlPgSql(text) => callees.extend(named_in(text, &INDIRECTIONS, catalog)?),
         Body::Sql(text) => callees.extend(named_in(text, &[], catalog)?),
         Body::Standard {
             text,

@@ -57,7 +57,7 @@ pub use reentry::{Firings, Reentry};
 pub use statistics::{Circumstances, Tailor};
 pub use tag::CommandTag;
 pub use template::{Template, WritePlace, is_at_hand};
-pub use timing::{Timing, inline_calls};
+pub use timing::Timing;
 pub use types::JoinKind;
 pub use write::*;
 
@@ -124,23 +124,23 @@ fn plan_with(
         explicit_locks::are_taken(&mut statement.work, &mut statement.nested);
     let reads_definitions = explicit_locks::reads_definitions(&mut statement);
     let reentry = Reentry::of_queries(&mut statement.work, &mut statement.nested, catalog);
-    let slots = statement.description.parameters.len()..statement.slots;
     let (picks, lone_call) = match &statement.work {
         Work::Select(query) if reentry.happens => (None, blind::lone_call(query)),
         Work::Select(query) => (Picks::of(query, &statement.nested), None),
         _ => (None, None),
     };
-    let mut planner = Planner::new(catalog, slots, uses);
-    planner.plan_context.timing = Timing::of(&mut statement, catalog);
+    let (mut planner, role) = (
+        planner_for(&mut statement, catalog, uses),
+        statement.replication_role,
+    );
     (planner.facts, planner.may_spread) = (facts, may_spread);
-    let role = statement.replication_role;
-    (planner.is_in_routine, planner.replication_role) = (statement.is_in_routine, role);
-    planner.unsuited_indexes = statement.unsuited_indexes;
     planner.plan_context.reentry.add(reentry);
     let foreseen = reentry.with_writes(&statement.work, &statement.nested, catalog, role);
     planner.steps_common_writes = foreseen.is_between_rows;
+    let is_first_row = statement.gives_first_row && planner.orders_all_limits;
     planner.plan_nested(statement.nested)?;
     let root = match statement.work {
+        Work::Select(query) if is_first_row => Root::Query(planner.first_row(&query)?),
         Work::Select(query) => Root::Query(planner.query(&query)?),
         Work::Declare(query, columns) => Root::Declare(planner.query(&query)?, columns),
         Work::Write(write) => Root::Write(planner.write(write, false)?),
@@ -219,6 +219,29 @@ impl Plan {
             self.fitness = Fitness::of(self);
         }
     }
+}
+
+fn planner_for(statement: &mut BoundStatement, catalog: &Rc<Catalog>, uses: Uses) -> Planner {
+    let slots = statement.description.parameters.len()..statement.slots;
+    let mut planner = Planner::new(catalog, slots, uses);
+    planner.plan_context.timing = Timing::of(statement, catalog);
+    planner.is_in_routine = statement.is_in_routine;
+    planner.orders_all_limits = statement.is_in_routine && only_reads(statement);
+    planner.replication_role = statement.replication_role;
+    planner.unsuited_indexes = std::mem::take(&mut statement.unsuited_indexes);
+    planner
+}
+
+/// Whether it is a query that has no effects, so that nobody can tell how many rows it looks at.
+fn only_reads(statement: &mut BoundStatement) -> bool {
+    let BoundStatement { work, nested, .. } = statement;
+    let is_query = |it: &binder::algebra::CommonTable| {
+        matches!(it.body, binder::algebra::CommonTableBody::Query(_))
+    };
+    let is_volatile = |operation| matches!(operation, types::Operation::Service(it) if it.volatility() == types::Volatility::Volatile);
+    matches!(work, Work::Select(_))
+        && nested.common_tables.iter().all(is_query)
+        && !work.has_any(nested, |it| matches!(it, Relation::Lock(_)), is_volatile)
 }
 
 fn written_by(root: &Root, plan_context: &PlanContext) -> Vec<Rc<Table>> {

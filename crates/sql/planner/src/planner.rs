@@ -7,10 +7,11 @@ use std::rc::Rc;
 use base::{HashMap, HashSet, TableId};
 use binder::algebra::{self, CommonTableBody, Nested, Relation, SubqueryKind};
 use catalog::{Catalog, Table};
-use types::{Expr, Operation, SqlError, SqlState, Volatility};
+use types::{Expr, Operation, Service, SqlError, SqlState, Volatility};
 
 use crate::build::{Demand, Estimate, Need};
 use crate::expr::{Id, has_effects};
+use crate::hidden_calls::may_call_volatile;
 use crate::statistics::Facts;
 use crate::tree::{Repetition, Shaped, Tree};
 use crate::{Basis, Binding, Node, Operator, Planned, Uses, Write};
@@ -87,6 +88,8 @@ pub struct Planner {
     pub(crate) steps_common_writes: bool,
     /// See [`binder::BoundStatement::is_in_routine`].
     pub(crate) is_in_routine: bool,
+    /// Whether it is a routine's query that only reads. Each call must then choose the same rows, even with no `ORDER BY`.
+    pub(crate) orders_all_limits: bool,
     pub(crate) replication_role: catalog::ReplicationRole,
     /// That of every part of the statement, at the least.
     pub(crate) least_repetition: Repetition,
@@ -117,6 +120,7 @@ impl Planner {
             may_spread: false,
             steps_common_writes: false,
             is_in_routine: false,
+            orders_all_limits: false,
             replication_role: catalog::ReplicationRole::Origin,
             least_repetition: Repetition::Never,
             plan_context: PlanContext::new(catalog),
@@ -162,7 +166,16 @@ impl Planner {
         self.node_for(shaped)
     }
 
-    /// The same, if its first column is of the rows that a write is to change.
+    /// A node that gives the relation's rows to a routine that takes only the first, which is the same at each call.
+    pub(crate) fn first_row(&mut self, relation: &Relation) -> Planned<Node> {
+        let shaped = self.lower(relation)?;
+        let shaped = self.with_first_row_fixed(shaped);
+        let node = self.first_rows(&shaped).node;
+        self.plan_context.check_depth(&node)?;
+        Ok(node)
+    }
+
+    /// A node that gives the relation's rows, whose first column is of the rows that a write is to change.
     pub(crate) fn rows_to_change(&mut self, relation: &Relation) -> Planned<Node> {
         let shaped = self.lower(relation)?;
         self.locked_scans.insert(shaped.columns[0]);
@@ -458,13 +471,30 @@ impl PlanContext {
 
     /// Whether running `root` may call a volatile function, at any depth.
     pub fn calls_volatile(&self, root: &Node) -> bool {
+        let is_volatile = |operation: Operation| match operation {
+            Operation::Service(Service::Routine(call)) => {
+                may_call_volatile(catalog::Oid(call.oid), &self.catalog)
+            }
+            Operation::Service(service) => service.volatility() == Volatility::Volatile,
+            _ => false,
+        };
+        self.runs_any(root, |operator| {
+            (operator.exprs().iter()).any(|expr| expr.contains(&is_volatile))
+        })
+    }
+
+    /// Whether running `root` may lock rows, at any depth.
+    pub fn locks_rows(&self, root: &Node) -> bool {
+        self.runs_any(root, Operator::locks)
+    }
+
+    fn runs_any(&self, root: &Node, test: impl Fn(&Operator) -> bool) -> bool {
         let (mut seen, mut unseen) = (HashSet::default(), vec![root]);
-        let is_volatile = |operation: Operation| matches!(operation, Operation::Service(it) if it.volatility() == Volatility::Volatile);
         while let Some(node) = unseen.pop() {
             if !seen.insert(node.identity()) {
                 continue;
             }
-            if (node.operator.exprs().iter()).any(|expr| expr.contains(&is_volatile)) {
+            if test(&node.operator) {
                 return true;
             }
             unseen.extend(node.operator.inputs());

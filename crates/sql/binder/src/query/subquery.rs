@@ -222,7 +222,7 @@ impl Scope<'_> {
         self.call_subquery(SubqueryKind::In, relation, captures, subject)
     }
 
-    pub(super) fn call_subquery(
+    pub(crate) fn call_subquery(
         &mut self,
         kind: SubqueryKind,
         mut relation: Relation,

@@ -50,7 +50,9 @@ impl Scope<'_> {
             true => {
                 super::old_overloads::choose(call, routines, &arguments, self.library_version())?
             }
-            false => self.choose_on_path(call, routines, &arguments, extension.as_deref())?,
+            false => self.choose_minding_cursors((call, &arguments), routines, |routines| {
+                self.choose_on_path(call, routines, &arguments, extension.as_deref())
+            })?,
         };
         if let Some(reading) = &reading {
             self.note_reading(call, reading, &arguments);
@@ -396,7 +398,7 @@ impl Scope<'_> {
                 "cannot use subquery in CALL argument",
             ));
         }
-        let reading = choose_procedure(call, routines, &arguments, self.library_version())?;
+        let reading = choose_procedure(call, routines, &arguments, self)?;
         self.note_reading(call, &reading, &arguments);
         self.bind_rows(written, &mut arguments, Some(&reading))?;
         let slot = |place| match arguments[reading.places.iter().position(|it| *it == place)?].expr
@@ -469,11 +471,22 @@ fn choose_procedure(
     call: &Call,
     routines: Vec<std::rc::Rc<Routine>>,
     arguments: &[Typed],
-    version: base::ClusterVersion,
+    scope: &Scope<'_>,
 ) -> Bound<Reading> {
     let name = &call.function;
-    let reading =
-        choose(call, routines, arguments, None, version, &|_| false).and_then(|it| match it {
+    let choose = |routines| {
+        choose(
+            call,
+            routines,
+            arguments,
+            None,
+            scope.library_version(),
+            &|_| false,
+        )
+    };
+    let reading = scope
+        .choose_minding_cursors((call, arguments), routines, choose)
+        .and_then(|it| match it {
             None if !signature::is_aggregate(&name.name) => {
                 signature::function(&name.to_string(), &types_of(arguments)).map(|_| None)
             }

@@ -13,7 +13,7 @@ mod variables;
 
 pub use self::types::{
     FieldModifiers, ValueType, conversion, declared_collation, declared_type, fields_of,
-    row_type_of,
+    row_type_of, settle,
 };
 pub(crate) use aggregate::AggregateInput;
 pub use call::support_call;

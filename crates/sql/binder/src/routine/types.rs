@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use catalog::{Catalog, Column, Namespace, Oid, RoutineType};
+use catalog::{Catalog, Column, Namespace, Oid, Routine, RoutineType};
 use parser::ast::QualifiedName;
 use parser::ast::definition::TypeReference;
 use types::signature::{self, Coercion};
@@ -23,6 +23,8 @@ pub struct ValueType {
     pub fields: Option<Arc<[Field]>>,
     /// One for each of those, if it is known where its value came from.
     pub field_modifiers: Option<FieldModifiers>,
+    /// True for a `refcursor`. That is text in every way but in which overload of a routine it calls.
+    pub is_cursor: bool,
 }
 
 pub type FieldModifiers = Arc<[Option<Modifier>]>;
@@ -34,6 +36,13 @@ impl From<Type> for ValueType {
 }
 
 impl ValueType {
+    pub fn cursor() -> Self {
+        Self {
+            is_cursor: true,
+            ..Type::Text.into()
+        }
+    }
+
     pub fn new(ty: Type, modifier: Option<Modifier>) -> Self {
         // A record's modifier means something only within one statement.
         let modifier = modifier.filter(|_| ty.scalar() != Type::Record);
@@ -42,6 +51,7 @@ impl ValueType {
             modifier,
             fields: None,
             field_modifiers: None,
+            is_cursor: false,
         }
     }
 
@@ -169,4 +179,22 @@ pub fn conversion(names: &Namespace, from: Type, to: &ValueType) -> Bound<BoundS
     let mut inputs = Inputs::new(&[Some(from)], Inference::FirstUse);
     inputs.parameter_for(0, from);
     bind_with(names, inputs, &work)
+}
+
+/// What `ty` stands for in a call of `routine` whose inputs have the `given` types.
+pub fn settle(ty: RoutineType, routine: &Routine, given: &[ValueType]) -> Bound<ValueType> {
+    if ty == RoutineType::Cursor {
+        return Ok(ValueType::cursor());
+    }
+    let wanted = ty.pattern();
+    if let signature::Pattern::Exactly(exact) = wanted {
+        return Ok(ValueType::new(exact, ty.modifier()));
+    }
+    let patterns = Vec::from_iter(routine.inputs().map(|it| it.ty.pattern()));
+    let types = Vec::from_iter(given.iter().map(|it| Some(it.ty)));
+    let mut tied = (patterns.iter().zip(given)).filter(|it| it.0.is_tied_to(wanted));
+    Ok(ValueType::new(
+        signature::instantiate(wanted, &patterns, &types)?,
+        tied.find_map(|it| it.1.modifier),
+    ))
 }

@@ -222,10 +222,9 @@ fn plan_afresh(
     names: &Namespace,
     (session_state, txn): (&SessionState, &dyn Txn),
 ) -> Result<Rc<Plan>, Failure> {
-    let mut bound = binder::bind(prepared.statement(), names, declared, prepared.inference)?;
-    if !session_state.is_audited() {
-        bound = planner::inline_calls(bound, names);
-    }
+    let bound = binder::bind(prepared.statement(), names, declared, prepared.inference)?;
+    // Each query that a function runs has its own line in the audit log.
+    let bound = binder::inline_calls(bound, names, !session_state.is_audited());
     let mut plan = plan(bound, &names.catalog)?;
     // A keeper's plans are shared with nobody.
     if plan

@@ -11,14 +11,15 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use coordinator::{Awaited, Opening, ReadView, Txn, TxnError};
+use coordinator::{Awaited, Opening, ReadView, Transaction, Txn, TxnError};
 use planner::{Node, Operator, Plan};
 use resources::Share;
 use resources::spill::Sorter;
 use types::{Value, row};
 
+use super::read_committed::{locks_when_opened, may_wait_for_several};
 use super::routine::Unstarted;
-use super::stream::Finished;
+use super::stream::{Ahead, Finished, Head};
 use super::{Context, Executor, Row, Run, Stream};
 use crate::authorization::Planned;
 use crate::{Audience, Failure, RowSink, SessionState};
@@ -233,9 +234,52 @@ impl Executor {
         session_state: &SessionState,
         txn: &mut dyn Txn,
     ) -> Result<Reading, Failure> {
-        let read_whole = self
-            .lock_when_opened((plan, query), &new_run, session_state, txn)
-            .await?;
+        let head = Head {
+            locks: locks_when_opened(&plan.plan_context, txn),
+            reads: false,
+        };
+        (self.open((plan, query, head), new_run, session_state, txn)).await
+    }
+
+    /// Opens the query of a `FOR` loop, and sends `sink` its first `wanted` rows in the same step, so that
+    /// a retry covers both. Sends all the rows if nobody could tell. Returns the rest, unless there is none.
+    pub(super) async fn start_loop(
+        &self,
+        (plan, query, wanted): (&Plan, &Node, usize),
+        new_run: impl Fn(&dyn Txn) -> Run,
+        (session_state, txn): (&SessionState, &mut dyn Txn),
+        sink: &mut impl RowSink,
+    ) -> Result<Option<Reading>, Failure> {
+        let plan_context = &plan.plan_context;
+        // At the default level too, a race for a row can be retried only now.
+        let spares_conflicts = may_wait_for_several(plan_context)
+            && txn.as_live().is_some_and(Transaction::has_fences)
+            && !plan_context.calls_volatile(query);
+        let head = Head {
+            locks: (locks_when_opened(plan_context, txn) || spares_conflicts)
+                && !plan_context.timing.defers_errors,
+            reads: true,
+        };
+        let opening = self.open((plan, query, head), new_run, session_state, txn);
+        let mut reading = opening.await?;
+        let is_whole = (reading.run.kept.ahead())
+            .is_some_and(|all| (all.borrow().get(&query.identity())).is_some_and(Ahead::is_whole));
+        let wanted = if is_whole { u64::MAX } else { wanted as u64 };
+        let sent = (self.give_rows(&mut reading, wanted, (session_state, txn), sink)).await?;
+        Ok((sent == wanted).then_some(reading))
+    }
+
+    async fn open(
+        &self,
+        (plan, query, head): (&Plan, &Node, Head),
+        new_run: impl Fn(&dyn Txn) -> Run,
+        session_state: &SessionState,
+        txn: &mut dyn Txn,
+    ) -> Result<Reading, Failure> {
+        let writes = plan.plan_context.has_writes();
+        if head.locks && !writes {
+            txn.live()?.statement().inspect(|it| it.keep_to_snapshot());
+        }
         let mut run = new_run(txn);
         run.opener = Some(session_state.variables.actor().current);
         if !plan.plan_context.locked.is_empty() {
@@ -249,18 +293,13 @@ impl Executor {
             permit: plan.permit.clone(),
             run,
         };
-        match read_whole {
-            Some(part) if part.identity() == query.identity() => {
-                self.read_to_end(&mut reading, session_state, txn).await?;
+        if writes {
+            self.read_to_end(&mut reading, session_state, txn).await?;
+        } else if head.reads || head.locks && !base::planted!("lock-a-cursors-rows-late") {
+            let cx = Context::new(self, session_state, &reading.run, txn);
+            if let Err(failure) = Box::pin(head.start(&cx, query, &new_run)).await {
+                return cx.check_reads_after_locks(Err(failure)).await;
             }
-            Some(part) => {
-                let (cx, rows) = (
-                    Context::new(self, session_state, &reading.run, txn),
-                    &mut reading.rows,
-                );
-                rows.stream.read_ahead(&cx, part, &mut rows.share).await?;
-            }
-            None => {}
         }
         Ok(reading)
     }
@@ -268,9 +307,25 @@ impl Executor {
     /// Sends `sink` the next `wanted` rows, or as many as there are, and counts them.
     pub async fn fetch(
         &self,
+        reading: &mut Reading,
+        wanted: u64,
+        (session_state, txn): (&SessionState, &mut dyn Txn),
+        sink: &mut impl RowSink,
+    ) -> Result<u64, Failure> {
+        let permit = &reading.permit;
+        reading.run.fetcher.check(&session_state.variables)?;
+        txn.set_lock_timeout(session_state.variables.timeouts().lock);
+        (session_state.authorize_today(permit, Planned::Earlier, &self.catalogs, txn)).await?;
+        session_state.draft.borrow_mut().note_permit(permit);
+        (self.give_rows(reading, wanted, (session_state, txn), sink)).await
+    }
+
+    /// A [fetch](Self::fetch) that has been authorized.
+    async fn give_rows(
+        &self,
         Reading {
             run,
-            permit,
+            permit: _,
             rows,
             view,
             opening,
@@ -279,10 +334,6 @@ impl Executor {
         (session_state, txn): (&SessionState, &mut dyn Txn),
         sink: &mut impl RowSink,
     ) -> Result<u64, Failure> {
-        run.fetcher.check(&session_state.variables)?;
-        txn.set_lock_timeout(session_state.variables.timeouts().lock);
-        (session_state.authorize_today(permit, Planned::Earlier, &self.catalogs, txn)).await?;
-        session_state.draft.borrow_mut().note_permit(permit);
         let cx = Context::new(self, session_state, run, txn);
         if sink.audience() == Audience::ClientOfUtility {
             cx.start_storing();

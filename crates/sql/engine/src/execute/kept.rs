@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
-use base::{HashMap, Key};
+use base::HashMap;
 use bytes::Bytes;
 use tokio::sync::{Mutex, OnceCell};
 use types::Value;
@@ -11,7 +11,7 @@ use types::Value;
 use super::Row;
 use super::activity::Activities;
 use super::gather::MAX_LOOKUPS;
-use super::stream::{Probed, Spool};
+use super::stream::{Ahead, Probed, Spool};
 use super::subquery::Answer;
 use super::watch::Watch;
 
@@ -67,8 +67,8 @@ struct Seldom {
     /// The rows of system relations, by OID.
     described: Shared<u32, OnceCell<Rc<pg_catalog::Rows>>>,
     oracle_time: OnceCell<base::Timestamp>,
-    /// If they are wanted, the keys of each row that its locking clause has given, in order.
-    locked_rows: RefCell<Option<Vec<Vec<Key>>>>,
+    /// What a cursor has read as it was opened, by the identity of the node.
+    ahead: RefCell<HashMap<usize, Ahead>>,
 }
 
 impl Kept {
@@ -81,22 +81,13 @@ impl Kept {
         &self.seldom().oracle_time
     }
 
-    /// Has [`note_locked_rows`](Self::note_locked_rows) keep what it is told.
-    pub fn want_locked_rows(&self) {
-        self.seldom().locked_rows.replace(Some(Vec::new()));
+    pub fn keep_ahead(&self, node: usize, ahead: Ahead) {
+        self.seldom().ahead.borrow_mut().insert(node, ahead);
     }
 
-    /// Each of `rows` has a key for each table that is locked.
-    pub fn note_locked_rows(&self, rows: impl Iterator<Item = Vec<Key>>) {
-        if let Some(seldom) = self.seldom.get()
-            && let Some(all) = &mut *seldom.locked_rows.borrow_mut()
-        {
-            all.extend(rows);
-        }
-    }
-
-    pub fn take_locked_rows(&self) -> Option<Vec<Vec<Key>>> {
-        self.seldom.get()?.locked_rows.take()
+    /// `None` if nothing has been [kept](Self::keep_ahead).
+    pub fn ahead(&self) -> Option<&RefCell<HashMap<usize, Ahead>>> {
+        self.seldom.get().map(|it| &it.ahead)
     }
 
     pub fn answer(&self, subquery: usize) -> Rc<OnceCell<Rc<Answer>>> {

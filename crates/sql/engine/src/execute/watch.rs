@@ -4,7 +4,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
-use base::{HashMap, HashSet, Key, TableId};
+use base::{HashMap, Key, TableId};
 use coordinator::Written;
 use planner::Changes;
 use resources::Share;
@@ -20,8 +20,6 @@ pub struct SavepointNumber(pub(crate) u64);
 /// What has been changed in the tables that one cursor locks, or that one statement writes or locks.
 pub struct Watch {
     tables: Vec<TableId>,
-    /// If present, no other rows are watched.
-    rows: Option<HashSet<Key>>,
     /// Each key with the last savepoint that had been set when its row first changed.
     changed: RefCell<HashMap<Key, SavepointNumber>>,
     bytes: Cell<usize>,
@@ -42,28 +40,21 @@ impl Watch {
     pub fn has_seen(&self, key: &Key) -> bool {
         self.changed.borrow().contains_key(key)
     }
+}
 
-    fn covers(&self, key: &Key) -> bool {
-        self.tables.contains(&key.table()) && self.rows.as_ref().is_none_or(|it| it.contains(key))
+impl Context<'_> {
+    /// Whether this is a cursor that locks, and another statement has changed the row at `key` since it was opened.
+    pub(super) fn has_changed_since_opening(&self, key: &Key) -> bool {
+        (self.run.kept.watch.as_ref()).is_some_and(|it| it.has_seen(key))
+            && !self.has_overwritten(key)
     }
 }
 
 impl Watches {
     /// Starts a watch, which ends when it is dropped.
     pub fn start(&mut self, tables: Vec<TableId>) -> Rc<Watch> {
-        self.add(tables, None)
-    }
-
-    /// The same, for just these rows.
-    pub fn start_on_rows(&mut self, rows: HashSet<Key>) -> Rc<Watch> {
-        let tables = std::collections::BTreeSet::from_iter(rows.iter().map(Key::table));
-        self.add(tables.into_iter().collect(), Some(rows))
-    }
-
-    fn add(&mut self, tables: Vec<TableId>, rows: Option<HashSet<Key>>) -> Rc<Watch> {
         let watch = Rc::new(Watch {
             tables,
-            rows,
             changed: RefCell::default(),
             bytes: Cell::default(),
             share: RefCell::default(),
@@ -100,7 +91,7 @@ impl Watches {
         for watch in self.live().filter(|it| !cx.owns(it)) {
             let changed = (keys.iter().zip(written)).filter(|(_, it)| it.has_changed_row());
             for (key, _) in changed {
-                if watch.covers(key) && !watch.has_seen(key) {
+                if watch.tables.contains(&key.table()) && !watch.has_seen(key) {
                     (watch.changed.borrow_mut()).insert(key.clone(), self.last_savepoint);
                     let size = size_of::<(Key, SavepointNumber)>() + key.as_bytes().len();
                     watch.bytes.update(|bytes| bytes + size);

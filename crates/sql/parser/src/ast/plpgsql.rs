@@ -47,7 +47,6 @@ pub enum Returns {
 
 #[derive(Debug)]
 pub struct Program {
-    pub text: String,
     pub body: Block,
     /// By slot.
     pub variables: Vec<Variable>,
@@ -198,8 +197,6 @@ pub struct Loop {
     pub label: Option<String>,
     pub over: Over,
     pub body: Vec<Step>,
-    /// Where the body is in its program's text.
-    pub body_span: std::ops::Range<usize>,
 }
 
 #[derive(Debug)]

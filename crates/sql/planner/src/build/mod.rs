@@ -198,12 +198,24 @@ impl Planner {
 
     /// All the rows of a tree, with exactly its columns.
     pub(crate) fn whole(&mut self, shaped: &Shaped) -> Built {
-        let demand = Demand::of_columns(shaped.columns.iter().copied().collect());
+        self.arranged(shaped, Need::All)
+    }
+
+    /// As [`whole`](Self::whole), for a reader that will probably take only the first row.
+    pub(crate) fn first_rows(&mut self, shaped: &Shaped) -> Built {
+        self.arranged(shaped, Need::Few(1.0))
+    }
+
+    fn arranged(&mut self, shaped: &Shaped, need: Need) -> Built {
+        let demand = Demand {
+            need,
+            ..Demand::of_columns(shaped.columns.iter().copied().collect())
+        };
         let built = self.build(&shaped.tree, demand);
         self.arrange(built, &shaped.columns)
     }
 
-    /// The same, for a reader that will drop duplicates. Many are dropped sooner, if that is cheaper.
+    /// As [`whole`](Self::whole), for a reader that will drop duplicates. Many are dropped sooner, if that is cheaper.
     pub(crate) fn whole_with_fewer_repeats(&mut self, shaped: &Shaped) -> Built {
         self.facts.note_choice();
         let all = self.whole(shaped);

@@ -53,6 +53,15 @@ impl Planner {
         shaped
     }
 
+    /// For a routine that takes only the first row of `shaped`.
+    pub(crate) fn with_first_row_fixed(&self, shaped: Shaped) -> Shaped {
+        let mut shaped = self.with_ties_broken(shaped, Repetition::Elsewhere);
+        if shaped.tree.starts_at_a_table() {
+            self.fix_order(&mut shaped.tree, &[]);
+        }
+        shaped
+    }
+
     fn break_ties(&self, tree: &mut Rc<Tree>, repetition: Repetition) {
         let tree = Rc::make_mut(tree);
         self.break_ties_in_inputs(tree, repetition);
@@ -71,7 +80,8 @@ impl Planner {
             }
             Tree::Limit(limit)
                 if (repetition == Repetition::Correlated
-                    || repetition == Repetition::Copied && limit.is_repeated)
+                    || repetition == Repetition::Copied && limit.is_repeated
+                    || self.orders_all_limits && limit.input.starts_at_a_table())
                     && limit.shows_rows
                     && limit.may_drop_rows() =>
             {

@@ -169,20 +169,6 @@ impl Target {
         !self.children.is_empty()
     }
 
-    /// Whether a foreign key's action may follow an update of the `assigned` columns, or with none a deletion.
-    pub(crate) fn may_act_on_children(&self, assigned: &[usize]) -> bool {
-        let is_assigned = |child: &Rc<Reference>| {
-            child
-                .key
-                .parent_columns
-                .iter()
-                .any(|it| assigned.contains(it))
-        };
-        self.children
-            .iter()
-            .any(|it| assigned.is_empty() || is_assigned(it))
-    }
-
     /// Whether anything but the row itself must be seen to when it is deleted.
     pub(super) fn minds_deletion(&self) -> bool {
         !(self.table.indexes.is_empty() && self.children.is_empty())

@@ -8,7 +8,7 @@ use std::rc::{Rc, Weak};
 
 use coordinator::Txn;
 use parser::ast::Statement;
-use planner::{Node, Operator, Root};
+use planner::{Node, Root};
 use types::SqlError;
 
 use super::outcome::Outcome;
@@ -30,7 +30,7 @@ impl<'a> Nest<'a> {
         if let Some(outcome) = self.lock_unseen(plan, parameters)? {
             return Ok(outcome);
         }
-        let mut sink = self.collector();
+        let (mut sink, is_confined) = (self.collector(), session_state.calls.are_confined());
         self.refuse_if_a_shift_shows(plan, source)?;
         let tag = match (&plan.root, source.statement) {
             (_, Some(Statement::Session(statement))) => {
@@ -59,13 +59,13 @@ impl<'a> Nest<'a> {
                 ))
                 .await?
             }
-            (Root::Query(query), _)
-                if source.needed == Needed::AtFetch && !session_state.calls.are_confined() =>
-            {
-                return Box::pin(self.start_reading((plan, query), parameters)).await;
-            }
-            (Root::Query(query), _) if source.needed == Needed::ByLoop => {
-                Box::pin(self.read_for_loop((plan, query), parameters, &mut sink)).await?
+            (Root::Query(query), _) if source.needed.is_by_a_cursor() && !is_confined => {
+                return match source.needed {
+                    Needed::FirstFetch(rows) => {
+                        Box::pin(self.start_loop((plan, query, rows), parameters)).await
+                    }
+                    _ => Box::pin(self.start_reading((plan, query), parameters)).await,
+                };
             }
             (root, _) => {
                 let run = self.run_of(plan, parameters)(self.txn);
@@ -78,10 +78,9 @@ impl<'a> Nest<'a> {
             return Err(Failure::needs_snapshot());
         }
         Ok(Outcome {
-            description: plan.description.clone(),
             rows: sink.rows,
             tag,
-            unread: None,
+            ..Outcome::described_by(&plan.description)
         })
     }
 
@@ -105,7 +104,7 @@ impl<'a> Nest<'a> {
             let is_opaque = match source.statement {
                 Some(Statement::Session(_) | Statement::Do(_)) => false,
                 _ if matches!(plan.root, Root::Utility) => true,
-                _ => source.needed == Needed::AtFetch && plan.plan_context.reentry.lends_snapshot,
+                _ => source.needed.is_by_a_cursor() && plan.plan_context.reentry.lends_snapshot,
             };
             let is_unseen = |it: &Weak<Shift>| it.as_ptr() == Rc::as_ptr(&shift);
             if (is_opaque || shift.shows_in(plan)) && !self.unseen_shifts().iter().any(is_unseen) {
@@ -134,27 +133,25 @@ impl<'a> Nest<'a> {
         }
     }
 
-    /// Reads the whole query of a [loop](super::loop_rows).
-    async fn read_for_loop(
+    /// Opens the cursor of a [loop](super::loop_rows), and makes its first fetch.
+    async fn start_loop(
         &mut self,
-        (plan, query): (&Permitted, &Node),
+        (plan, query, wanted): (&Permitted, &Node, usize),
         parameters: &Parameters,
-        sink: &mut Collector<'_>,
-    ) -> Result<CommandTag, Failure> {
-        let run = self.run_of(plan, parameters)(self.txn);
-        if gives_rows_as_locked(query) && !plan.plan_context.nests_effects() {
-            run.kept.want_locked_rows();
-        }
-        let cx = Context::new(self.executor, self.session_state, &run, self.txn);
-        let tag = cx.run_to_end(&plan.root, sink).await;
-        self.has_failed_reading_ahead =
-            plan.written.is_empty() && tag.as_ref().is_err_and(Failure::is_of_data);
-        // An OFFSET leaves out the first.
-        sink.rows.locked = run.kept.take_locked_rows().and_then(|mut all| {
-            let left_out = all.len().checked_sub(sink.rows.as_slice().len())?;
-            Some(all.split_off(left_out).into())
-        });
-        tag
+    ) -> Result<Outcome, Failure> {
+        let (session_state, mut sink) = (self.session_state, self.collector());
+        let (new_run, start) = (self.run_of(plan, parameters), session_state.effects.mark());
+        let within = (session_state, &mut *self.txn as &mut dyn Txn);
+        let rest = (self.executor).start_loop((plan, query, wanted), new_run, within, &mut sink);
+        let rest = rest.await;
+        self.has_failed_reading_ahead = rest.as_ref().is_err_and(Failure::is_of_data)
+            && session_state.effects.allow_statement_repeat(&start);
+        Ok(Outcome {
+            description: plan.description.clone(),
+            tag: CommandTag::Select(sink.rows.as_slice().len() as u64),
+            rows: sink.rows,
+            unread: rest?.map(Box::new),
+        })
     }
 
     async fn start_reading(
@@ -173,17 +170,6 @@ impl<'a> Nest<'a> {
             tag: CommandTag::Select(0),
             unread: Some(reading),
         })
-    }
-}
-
-/// Whether it has one locking clause, and gives that one's rows in their order.
-fn gives_rows_as_locked(query: &Node) -> bool {
-    match &query.operator {
-        Operator::Project(it) => gives_rows_as_locked(&it.input),
-        Operator::Limit(it) => it.ties.is_none() && gives_rows_as_locked(&it.input),
-        Operator::Lock(it) => !it.input.has_effects,
-        Operator::Read(it) => it.lock.is_some(),
-        _ => false,
     }
 }
 

@@ -38,10 +38,10 @@ mod unstarted;
 use std::rc::Rc;
 
 use binder::ValueType;
-use catalog::{Catalog, Oid, Privileges, Routine, RoutineKind, RoutineType};
+use catalog::{Catalog, Oid, Privileges, Routine, RoutineKind};
 use coordinator::{OwnReader, Transaction, Txn};
 use futures_lite::FutureExt as _;
-use types::{Collation, RoutineCall, SqlError, SqlState, Type, Value, signature};
+use types::{Collation, RoutineCall, SqlError, SqlState, Type, Value};
 
 pub use self::cache::Routines;
 use self::cache::{Code, Compiled};
@@ -115,7 +115,7 @@ struct Invocation {
     /// One for each parameter.
     types: Vec<ValueType>,
     /// For each input of an aggregate, the domain that its values are of before they are converted.
-    input_domains: Vec<Option<types::Modifier>>,
+    input_domains: Box<[Option<types::Modifier>]>,
     returns: ValueType,
     /// The fields of its result, if that is a row and they are known.
     fields: Option<Vec<(String, ValueType)>>,
@@ -210,7 +210,7 @@ impl Invocation {
         let mut templates = binder::read_templates(&templates);
         let given = routine.is_polymorphic().then(|| templates.next()).flatten();
         let given = Vec::from_iter(given.into_iter().flatten().map(|it| it.1));
-        let settle = |ty| settle(ty, &routine, &given);
+        let settle = |ty| binder::settle(ty, &routine, &given);
         let inputs = (routine.kind == RoutineKind::Aggregate).then(|| templates.next());
         let input_domains = inputs.into_iter().flatten().flatten();
         let input_domains = input_domains.map(|it| it.1.modifier).collect();
@@ -245,21 +245,6 @@ impl Invocation {
             collation,
         })
     }
-}
-
-/// What `ty` stands for in a call of `routine` whose inputs have the `given` types.
-fn settle(ty: RoutineType, routine: &Routine, given: &[ValueType]) -> Result<ValueType, SqlError> {
-    let wanted = ty.pattern();
-    if let signature::Pattern::Exactly(exact) = wanted {
-        return Ok(ValueType::new(exact, ty.modifier()));
-    }
-    let patterns = Vec::from_iter(routine.inputs().map(|it| it.ty.pattern()));
-    let types = Vec::from_iter(given.iter().map(|it| Some(it.ty)));
-    let mut tied = (patterns.iter().zip(given)).filter(|it| it.0.is_tied_to(wanted));
-    Ok(ValueType::new(
-        signature::instantiate(wanted, &patterns, &types)?,
-        tied.find_map(|it| it.1.modifier),
-    ))
 }
 
 impl Context<'_> {

@@ -56,9 +56,10 @@ impl Nest<'_> {
         let (planned, bytes) = base::effort::memory::growth_of(|| {
             let names = self.session_state.names_in(catalog.clone());
             let mut bound = (source.bind)(source.statement, &names)?;
+            bound.gives_first_row = source.wanted == 1;
             // The calls of an aggregate, a conversion or an index's function are made with other rights.
-            if source.statement.is_some() && !is_confined && !outlook.is_audited {
-                bound = planner::inline_calls(bound, &names);
+            if source.statement.is_some() && !is_confined {
+                bound = binder::inline_calls(bound, &names, !outlook.is_audited);
             }
             let found = bound.permit.needs().resolved.keys().copied();
             self.executor

@@ -11,11 +11,9 @@
 
 use std::rc::Rc;
 
-use base::{HashSet, Key};
 use binder::Environment;
 use catalog::Namespace;
 use parser::ast::Statement;
-use planner::Root;
 use types::{SqlError, Value};
 
 use super::cache::{Planned, Site};
@@ -38,8 +36,6 @@ struct Writes {
     origin: Origin,
     runs: Vec<Parameters>,
     bytes: usize,
-    /// The rows that the first so many runs name. They are worked out only when asked for.
-    named: (usize, HashSet<Key>),
 }
 
 /// What it takes to run a statement once its routine has moved on.
@@ -53,33 +49,6 @@ pub(super) struct Origin {
 impl Postponed {
     pub fn is_empty(&self) -> bool {
         self.writes.is_none() && self.failure.is_none()
-    }
-
-    /// False if none of these writes can change the row that is at `key`.
-    pub(super) fn may_change(&mut self, key: &Key) -> bool {
-        let Some(Writes {
-            planned,
-            runs,
-            named: (counted, named),
-            ..
-        }) = self.writes.as_deref_mut()
-        else {
-            return false;
-        };
-        let (plan, Root::Write(write)) = (&planned.plan, &planned.plan.root) else {
-            return true;
-        };
-        if plan.written.iter().all(|it| it.id != key.table()) {
-            return false;
-        }
-        for parameters in &runs[*counted..] {
-            match write.rows_named(parameters) {
-                Some(keys) => named.extend(keys),
-                None => return true,
-            }
-            *counted += 1;
-        }
-        named.contains(key)
     }
 }
 
@@ -110,7 +79,6 @@ impl Nest<'_> {
             origin,
             runs: Vec::new(),
             bytes: 0,
-            named: Default::default(),
         };
         let earlier = self.postponed.writes.replace(writes.into());
         assert!(earlier.is_none(), "writes are made in order");

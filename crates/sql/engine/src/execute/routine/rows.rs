@@ -12,8 +12,6 @@ pub struct Rows {
     /// In place of those, rows that a blind commit will bring.
     pub(super) late: Option<crate::LateRows>,
     pub(super) rest: Option<Box<super::Paused>>,
-    /// For a [loop](super::loop_rows) over a query that locks, the keys of each of those.
-    pub(super) locked: Option<Box<[Vec<base::Key>]>>,
     bytes: usize,
     share: Share,
 }

@@ -53,41 +53,24 @@ pub(super) enum Needed {
     AtFetch,
     /// Likewise if its caller could tell, and otherwise now.
     OnDemand(Demand),
-    /// As a [FOR loop](super::loop_rows) comes to them if it could tell, and otherwise now.
-    ByLoop,
+    /// As the cursor of a [FOR loop](super::loop_rows) is fetched. The first fetch, of so many rows, is made now.
+    FirstFetch(usize),
     /// Once its cursor [starts](super::Unstarted). For now it is only admitted.
     AfterStart,
     Never,
 }
 
-/// A locked row that a loop's body has changed is passed over, and does not count towards the limit.
-/// The first row is fetched before the body runs.
-fn locks_under_a_limit(plan: &Plan) -> bool {
-    fn limits_to_several(query: &planner::Node) -> bool {
-        match &query.operator {
-            planner::Operator::Project(it) => limits_to_several(&it.input),
-            planner::Operator::Limit(it) => it.count.as_ref().is_some_and(|count| {
-                !matches!(count, types::Expr::Constant(types::Value::Integer(..=1)))
-            }),
-            _ => false,
-        }
-    }
-    !plan.plan_context.locked.is_empty()
-        && matches!(&plan.root, Root::Query(query) if limits_to_several(query))
-}
-
 impl Needed {
     /// Whether the values cannot wait for a blind commit. For one that has been [fitted to its plan](Self::for_plan).
     pub(super) fn is_now(self) -> bool {
-        matches!(self, Self::Now | Self::ByLoop)
+        matches!(self, Self::Now | Self::FirstFetch(_))
+    }
+
+    pub(super) fn is_by_a_cursor(self) -> bool {
+        matches!(self, Self::AtFetch | Self::FirstFetch(_))
     }
 
     pub(super) fn for_plan(self, plan: &Plan) -> Self {
-        if self == Self::ByLoop
-            && (plan.plan_context.timing.shows_reading_ahead || locks_under_a_limit(plan))
-        {
-            return Self::AtFetch;
-        }
         let only_locks =
             !plan.plan_context.locked.is_empty() && !plan.plan_context.reentry.has_effects;
         let Self::OnDemand(demand) = self else {

@@ -178,7 +178,7 @@ impl Nest<'_> {
         let Body::Aggregate(aggregation) = &invocation.routine.body else {
             unreachable!("only an aggregate is folded")
         };
-        let state_type = super::settle(aggregation.state, &invocation.routine, &invocation.types)?;
+        let state_type = binder::settle(aggregation.state, &invocation.routine, &invocation.types)?;
 
         let is_strict = match &aggregation.transition {
             Support::Routine(oid) => self

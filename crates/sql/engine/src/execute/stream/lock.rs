@@ -112,15 +112,6 @@ impl Locking {
             }
             rows = locked;
         }
-        let keys_of = |row: &Row| {
-            let homes = self
-                .lock
-                .targets
-                .iter()
-                .filter_map(|it| locate(it, row).ok());
-            homes.map(|(_, key)| key).collect()
-        };
-        cx.run.kept.note_locked_rows(rows.iter().map(keys_of));
         Ok(rows)
     }
 
@@ -293,6 +284,11 @@ impl Source for Locking {
     }
 }
 
+/// The keys of a row that `lock` has given, one for each table that it locks.
+pub(super) fn keys_of(lock: &Lock, row: &[Value]) -> Result<Vec<Key>, SqlError> {
+    (lock.targets.iter().map(|target| Ok(locate(target, row)?.1))).collect()
+}
+
 /// The partition that has a row, if its table has partitions, and the row's key.
 fn locate<'t>(target: &'t LockTarget, row: &[Value]) -> Result<(Option<&'t Leaf>, Key), SqlError> {
     let values = target.key.iter().map(|&it| &row[it]);
@@ -312,11 +308,6 @@ pub async fn lock_rows(
     refuse_if_read_only(cx)?;
     let request = (lock, read.locks_for_write);
     let written = lock_keys(cx, &read.table, keys, request, None).await?;
-    let locked = keys
-        .iter()
-        .zip(&written)
-        .filter(|(_, it)| it.row().is_some());
-    (cx.run.kept).note_locked_rows(locked.map(|(key, _)| vec![key.clone()]));
     Ok(written.iter().map(|it| it.row().cloned()).collect())
 }
 
@@ -381,11 +372,9 @@ async fn lock_keys(
             *answer = row.map_or(Written::Unmatched, |row| Written::Locked(Some(row)));
         }
     }
-    if let Some(watch) = &cx.run.kept.watch {
-        for (key, written) in keys.iter().zip(&mut written) {
-            if watch.has_seen(key) && !cx.has_overwritten(key) {
-                *written = Written::Skipped;
-            }
+    for (key, written) in keys.iter().zip(&mut written) {
+        if cx.has_changed_since_opening(key) {
+            *written = Written::Skipped;
         }
     }
     if request.mode == Mode::KeyShare && !is_read_committed {

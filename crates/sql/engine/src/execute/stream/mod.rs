@@ -4,6 +4,7 @@
 //! effects makes no more than that, so a LIMIT above it locks no row too many. Any other is asked
 //! for more each time, so a reader of one row at a time does not cost a round trip a row.
 
+mod ahead;
 mod band;
 mod common;
 mod fork;
@@ -34,9 +35,10 @@ use std::collections::VecDeque;
 
 use async_trait::async_trait;
 use planner::{Node, Operator};
-use resources::{Gauge, Share};
+use resources::Gauge;
 use types::{Selected, SqlError};
 
+pub use ahead::{Ahead, Head};
 pub use common::Spool;
 pub use gathered::Finished;
 pub use matching::Pair;
@@ -83,11 +85,6 @@ trait Source {
 
     fn is_tee(&self) -> bool {
         false
-    }
-
-    /// Its input, if it is a projection.
-    fn projected(&mut self) -> Option<&mut Stream> {
-        None
     }
 }
 
@@ -204,35 +201,6 @@ impl Stream {
         Ok((all, reservation))
     }
 
-    /// Reads all the rows of `part` now, and keeps them under `share`. The projections that lie above
-    /// it are still worked out only as their rows are taken.
-    pub async fn read_ahead(
-        &mut self,
-        cx: &Context<'_>,
-        part: &Node,
-        share: &mut Share,
-    ) -> Result<(), Failure> {
-        let mut stream = self;
-        while stream.node.identity() != part.identity() {
-            stream = (stream.running(cx).and_then(Source::projected))
-                .expect("only projections lie above it");
-        }
-        let (mut all, mut bytes) = (Vec::new(), 0);
-        while let Some(rows) = stream.next(cx).await? {
-            bytes += rows
-                .iter()
-                .map(|it| types::row::held_bytes(it))
-                .sum::<usize>();
-            all.extend(rows);
-            cx.hold(share, bytes)?;
-        }
-        stream.put_back(cx, all);
-        if let Some(total) = &cx.run.kept.ahead_bytes {
-            stream.gauge = Gauge::new(total, bytes);
-        }
-        Ok(())
-    }
-
     async fn pull(&mut self, cx: &Context<'_>, wanted: usize) -> Pulled {
         cx.breathe(1);
         let asked = match self.node.has_effects {
@@ -254,7 +222,8 @@ impl Stream {
     fn running(&mut self, cx: &Context<'_>) -> Option<&mut dyn Source> {
         if let State::Unopened(parameters) = &self.state {
             cx.note_activity(self.node.identity(), |activity| activity.loops += 1);
-            let mut source = source(&self.node, parameters);
+            let mut source = Ahead::source_for(&self.node, cx.run)
+                .unwrap_or_else(|| source(&self.node, parameters));
             self.bound.inspect(|rows| source.bound(*rows));
             self.state = State::Running(source);
         }

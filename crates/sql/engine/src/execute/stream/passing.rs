@@ -144,10 +144,6 @@ impl Source for Projecting {
         }
     }
 
-    fn projected(&mut self) -> Option<&mut Stream> {
-        Some(&mut self.input)
-    }
-
     fn fork(&mut self) -> Option<Box<dyn Source>> {
         Some(Box::new(Self {
             project: self.project.clone(),
@@ -180,6 +176,18 @@ impl Limiting {
             to_give: 0,
             last: None,
         }
+    }
+
+    /// How many rows it takes from its input, if there is a limit to that. It has yet to be pulled.
+    pub async fn rows_needed(&mut self, cx: &Context<'_>) -> Result<Option<usize>, Failure> {
+        if let Some(parameters) = self.parameters.take() {
+            self.count(cx, &parameters).await?;
+        }
+        Ok(match self.to_give {
+            usize::MAX => None,
+            0 => Some(0),
+            count => Some(count.saturating_add(self.to_skip)),
+        })
     }
 
     async fn count(&mut self, cx: &Context<'_>, parameters: &[Value]) -> Result<(), Failure> {

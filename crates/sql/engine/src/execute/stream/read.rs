@@ -154,6 +154,21 @@ impl Reading {
         }
     }
 
+    /// Works out its keys, and locks the first `wanted` rows at them. It has yet to be pulled, and still gives them all.
+    pub async fn lock_ahead(&mut self, cx: &Context<'_>, mut wanted: usize) -> Result<(), Failure> {
+        self.feed = self.open(cx).await?;
+        let (Feed::Keys(keys), Some(lock)) = (&self.feed, self.read.lock) else {
+            return Ok(());
+        };
+        let mut rest = keys.as_slice();
+        while wanted > 0 && !rest.is_empty() {
+            let (some, later) = rest.split_at(rest.len().min(self.pace.limit(wanted)));
+            let rows = lock_named(cx, &self.read, &self.parameters, some, lock).await?;
+            (wanted, rest) = (wanted - rows.iter().flatten().count(), later);
+        }
+        Ok(())
+    }
+
     fn pages_on_their_way(&self) -> usize {
         match &self.feed {
             Feed::Spans { under_way, .. } => under_way.front().map_or(0, Pages::on_their_way),

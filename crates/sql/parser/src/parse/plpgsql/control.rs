@@ -164,18 +164,11 @@ impl Reader<'_> {
                 Over::Nothing
             };
             reader.expect("loop")?;
-            let start = reader.next_offset();
             let body = reader.steps()?;
-            let body_span = start..reader.next_offset();
             reader.expect("end")?;
             reader.expect("loop")?;
             reader.end_label(label.as_deref())?;
-            Ok(Loop {
-                label,
-                over,
-                body,
-                body_span,
-            })
+            Ok(Loop { label, over, body })
         })
     }
 

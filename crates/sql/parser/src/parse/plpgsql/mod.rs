@@ -84,7 +84,6 @@ pub fn parse_plpgsql(text: &str, heading: &Heading<'_>) -> Parsed<Program> {
         .iter()
         .any(|it| folded.contains(it));
     Ok(Program {
-        text: text.to_owned(),
         may_read_row_count,
         body,
         variables: reader.variables,

@@ -17,11 +17,6 @@ impl<'a> Reader<'a> {
         span.and_then(|it| self.text.get(it)).unwrap_or_default()
     }
 
-    /// Where the next token begins in the text.
-    pub(super) fn next_offset(&self) -> usize {
-        (self.tokens.get(self.next)).map_or(self.text.len(), |it| it.start as usize)
-    }
-
     pub(super) fn peek(&self) -> &'a str {
         self.token(self.next)
     }

@@ -50,7 +50,7 @@ impl Interpreter<'_, '_> {
     }
 
     async fn open_cursor_for(&mut self, query: Query<'_>) -> Result<Cursor, Failure> {
-        let opening = self.open_query(query, Needed::AtFetch, &self.program.text, false);
+        let opening = self.open_query(query, Needed::AtFetch, false);
         Box::pin(opening).await.map(Cursor::new)
     }
 

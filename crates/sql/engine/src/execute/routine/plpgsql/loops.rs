@@ -1,5 +1,4 @@
-//! LOOP, WHILE, FOR and FOREACH. A query's rows are all read before its loop begins, unless
-//! [the loop could tell](crate::execute::routine::loop_rows).
+//! LOOP, WHILE, FOR and FOREACH. A FOR reads its query [by a cursor](crate::execute::routine::loop_rows).
 
 use std::ops::ControlFlow::{self, Break, Continue};
 
@@ -32,8 +31,7 @@ impl<'i> Interpreter<'i, '_> {
             },
             Over::Range(range) => self.over_range(it, range).await?,
             Over::Rows(targets, command) => {
-                let code = &self.program.text[it.body_span.clone()];
-                let (outcome, writes) = self.start_command(command, code).await?;
+                let (outcome, writes) = self.start_command(it, command).await?;
                 self.over_result(it, targets, outcome, writes).await?
             }
             Over::Cursor {
@@ -46,8 +44,7 @@ impl<'i> Interpreter<'i, '_> {
                     .cursor
                     .as_ref()
                     .expect("it is bound");
-                // An OPEN of the same cursor shares its plan.
-                let (outcome, writes) = self.start_static(sql, &self.program.text).await?;
+                let (outcome, writes) = self.start_static(it, sql).await?;
                 self.give(*row, Value::Null, Type::Record);
                 let target = Target {
                     slot: *row,
@@ -110,53 +107,57 @@ impl<'i> Interpreter<'i, '_> {
         Ok((Flow::Next, (to - from) * sign >= 0))
     }
 
-    /// Starts the statement of a loop, between whose rows `code` runs. Also tells whether it is a write.
+    /// Starts the statement of a loop. Also tells whether it is a write.
     async fn start_command(
         &mut self,
+        it: &Loop,
         command: &Command,
-        code: &str,
     ) -> Result<(Outcome, bool), Failure> {
         let dynamic = match command {
-            Command::Static(sql) => return self.start_static(sql, code).await,
+            Command::Static(sql) => return self.start_static(it, sql).await,
             Command::Dynamic(text, arguments) => {
                 Box::pin(self.prepare_dynamic(text, arguments)).await?
             }
         };
         let outcome = match Query::of_dynamic(&dynamic) {
-            Some(query) => Box::pin(self.start_query(query, code)).await?,
+            Some(query) => Box::pin(self.start_query(it, query)).await?,
             None => Box::pin(self.run_dynamic(&dynamic, Needed::Now)).await?,
         };
         let writes = dynamic.statements().iter().any(|it| it.writes().is_some());
         Ok((outcome, writes))
     }
 
-    async fn start_static(&mut self, sql: &Sql, code: &str) -> Result<(Outcome, bool), Failure> {
+    async fn start_static(&mut self, it: &Loop, sql: &Sql) -> Result<(Outcome, bool), Failure> {
         let outcome = match Query::of_sql(sql) {
-            Some(query) => self.start_query(query, code).await?,
+            Some(query) => self.start_query(it, query).await?,
             None => Box::pin(self.run_sql(sql, usize::MAX)).await?,
         };
         Ok((outcome, sql.statement.writes().is_some()))
     }
 
-    /// A query that is read whole may fail on a row that its loop would come to later, or never. It has
-    /// had no effect, so it is then started again, to be read as the loop goes.
-    async fn start_query(&mut self, query: Query<'_>, code: &str) -> Result<Outcome, Failure> {
+    fn prefetches(&self, it: &Loop) -> bool {
+        self.is_atomic && !matches!(it.over, Over::Cursor { .. })
+    }
+
+    /// The shards may meet an error in a row that the loop would come to later, or never. If nothing has had an
+    /// effect by then, the cursor is opened again, with a plan that leaves whatever may fail to the coordinator.
+    async fn start_query(&mut self, it: &Loop, query: Query<'_>) -> Result<Outcome, Failure> {
+        let needed = Needed::by_loop(self.prefetches(it));
         let (notices, calls) = (
             &self.nest.session_state.notices,
             &self.nest.session_state.calls,
         );
         let (notices_before, restarts_before) = (notices.count(), calls.loops.restarts.get());
-        let outcome = self.open_query(query, Needed::ByLoop, code, false).await;
+        let outcome = self.open_query(query, needed, false).await;
         // If a loop within the query has been started again, each level of a recursion would double the work.
         if !std::mem::take(&mut self.nest.has_failed_reading_ahead)
             || calls.loops.restarts.get() != restarts_before
-            || calls.are_confined()
         {
             return outcome;
         }
         calls.loops.restarts.update(|count| count + 1);
         notices.truncate(notices_before);
-        Box::pin(self.open_query(query, Needed::AtFetch, code, true)).await
+        Box::pin(self.open_query(query, needed, true)).await
     }
 
     async fn over_result(
@@ -177,25 +178,21 @@ impl<'i> Interpreter<'i, '_> {
         &mut self,
         it: &'i Loop,
         targets: &[Target],
-        mut outcome: Outcome,
+        outcome: Outcome,
     ) -> Ending<'i> {
         let fields = ValueType::of_rows(super::cursors::columns_of(&outcome)?);
-        let prefetches = self.is_atomic && !matches!(it.over, Over::Cursor { .. });
-        let mut rest = self.nest.loop_over(&mut outcome, prefetches);
+        let rest = (outcome.unread).map(|rest| self.nest.loop_over(rest, self.prefetches(it)));
         let (mut rows, mut has_rows) = (outcome.rows, false);
-        loop {
-            if let Some(rest) = &mut rest {
-                rows = Box::pin(self.nest.fetch_for_loop(rest)).await?;
-            }
-            if rows.as_slice().is_empty() {
-                break;
-            }
+        while !rows.as_slice().is_empty() {
             has_rows = true;
             for row in std::mem::take(&mut rows) {
                 self.assign_row(targets, &fields, Some(row)).await?;
                 if let Break(flow) = self.round(it).await? {
                     return Ok((flow, true));
                 }
+            }
+            if let Some(rest) = &rest {
+                rows = Box::pin(self.nest.fetch_for_loop(rest)).await?;
             }
         }
         if !has_rows {

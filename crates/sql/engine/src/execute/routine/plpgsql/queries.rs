@@ -136,12 +136,11 @@ fn is_query(statement: &Statement) -> bool {
 }
 
 impl Interpreter<'_, '_> {
-    /// Opens a query, between whose rows `code` may run. The rest is as in [`BetweenRows`].
+    /// Opens a query, between whose rows anything may run. See [`BetweenRows`].
     pub(super) async fn open_query(
         &mut self,
         query: Query<'_>,
         needed: Needed,
-        code: &str,
         defers_errors: bool,
     ) -> Result<Outcome, Failure> {
         let (statement, text, site, variables) = match query {
@@ -169,10 +168,7 @@ impl Interpreter<'_, '_> {
                 Query::Dynamic(dynamic) => dynamic.environment(firing),
             };
             let mut bound = binder::bind_in(other.unwrap_or(statement), names, environment)?;
-            bound.between_rows = Some(BetweenRows {
-                code: code.into(),
-                defers_errors,
-            });
+            bound.between_rows = Some(BetweenRows { defers_errors });
             Ok(bound)
         };
         // A plan that defers errors is slower, and so is not kept.

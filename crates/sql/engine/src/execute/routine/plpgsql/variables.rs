@@ -74,7 +74,7 @@ impl Interpreter<'_, '_> {
         let ty = match &variable.ty {
             DeclaredType::Named(written) => match binder::declared_type(&names, written)? {
                 RoutineType::Plain(ty, modifier) => ValueType::new(ty, modifier),
-                RoutineType::Cursor => Type::Text.into(),
+                RoutineType::Cursor => ValueType::cursor(),
                 _ => {
                     return Err(SqlError::unsupported(format!(
                         "the pseudo-type of variable \"{}\"",

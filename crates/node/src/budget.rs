@@ -140,6 +140,7 @@ impl Budget {
         // A coordinator has neither store nor locks. Small needs may take a quarter more than this.
         settings.sql.max_held_bytes = spare_bytes / 2;
         settings.sql.max_all_held_bytes = spare_bytes / 3 * 2;
+        settings.scan_pages_bytes = spare_bytes / 7;
         settings.sql.max_catalog_bytes = spare_bytes / 3;
         Self {
             memory_bytes,

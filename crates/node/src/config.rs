@@ -36,6 +36,8 @@ pub struct Settings {
     /// While this many of a coordinator's threads are calling the oracle, they share a [`oracle::Gateway`].
     /// Four clients lose up to a tenth by it, and sixteen gain a fifth: see journal/oracle-gateway.md.
     pub gateway_crowd: usize,
+    /// What a coordinator's scans share for the pages that they have asked for.
+    pub scan_pages_bytes: usize,
     pub replica: multiraft::Settings,
     pub oracle: oracle::Settings,
     pub placement: placement::Settings,
@@ -52,6 +54,7 @@ impl Default for Settings {
             threads: NonZeroU8::MIN,
             direct_peers: 128,
             gateway_crowd: 5,
+            scan_pages_bytes: coordinator::PageMemory::USUAL_BYTES,
             replica: Default::default(),
             oracle: Default::default(),
             placement: Default::default(),

@@ -81,6 +81,7 @@ struct Shared {
     settings: Settings,
     seats: Arc<Seats>,
     memory: engine::Memory,
+    page_memory: coordinator::PageMemory,
     statistics: stats::Threads,
     first_queue: FirstCommitQueue,
 }
@@ -99,6 +100,7 @@ impl Front {
             term: LatestTerm::default(),
             seats: Arc::default(),
             memory: engine::Memory::new(settings.sql.max_all_held_bytes),
+            page_memory: coordinator::PageMemory::new(settings.scan_pages_bytes),
             statistics: stats::Threads::default(),
             first_queue: FirstCommitQueue::default(),
             settings,
@@ -269,6 +271,7 @@ impl Shared {
             links: links.clone(),
             placement: map.clone(),
         };
+        coordinator.use_page_memory(self.page_memory.clone());
         let recorder = self.statistics.join(host, Box::new(peers));
         let engine = engine::Engine::new(
             host,

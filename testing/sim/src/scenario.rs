@@ -243,6 +243,15 @@ fn vary<T: Clone>(random: &Random, setting: &mut T, others: &[T]) {
     }
 }
 
+fn vary_pages(random: &Random, shard: &mut shard::Settings, scan_pages_bytes: &mut usize) {
+    vary(random, &mut shard.page_rows, &[3, 10]);
+    vary(random, &mut shard.page_locks, &[1, 3]);
+    vary(random, &mut shard.page_bytes, &[TINY_PAGE_BYTES, 400]);
+    if shard.page_bytes == TINY_PAGE_BYTES {
+        *scan_pages_bytes = 0;
+    }
+}
+
 /// Each setting is production's, or small enough for a short run to reach.
 fn draw_settings(random: &Random) -> Settings {
     let ms = Duration::from_millis;
@@ -253,6 +262,7 @@ fn draw_settings(random: &Random) -> Settings {
         threads: _,
         direct_peers: _,
         gateway_crowd: _,
+        scan_pages_bytes,
         placement: _,
         rows: _,
         shard,
@@ -286,9 +296,7 @@ fn draw_settings(random: &Random) -> Settings {
     vary(random, &mut shard.max_crowd, &[0, 2]);
     vary(random, &mut shard.crowd_timeout, &[ms(50)]);
     vary(random, &mut shard.preview_rows, &[1, 2]);
-    vary(random, &mut shard.page_rows, &[3, 10]);
-    vary(random, &mut shard.page_locks, &[1, 3]);
-    vary(random, &mut shard.page_bytes, &[TINY_PAGE_BYTES, 400]);
+    vary_pages(random, shard, scan_pages_bytes);
     vary(
         random,
         &mut history.retention,

@@ -3,9 +3,11 @@
 import collections
 import json
 import resource
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from rig import case, expect
 
@@ -132,3 +134,46 @@ def data_nodes_that_may_open_1024_files_survive_plain_updates(db):
     for turn in range(110):
         failed = session.error("update t set n = n + 1")
         expect(not failed or not db.died(), f"update {turn} got {failed}, and these have halted: {db.died()}")
+
+
+def check_peaks(db, most_mib):
+    def peak_mib(pid):
+        status = dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").read_text().splitlines())
+        return (int(status["VmHWM"].split()[0]) - int(status["RssFile"].split()[0])) >> 10
+
+    peaks = {name: peak_mib(pid) for name, pid in db.pids.items()}
+    expect(max(peaks.values()) <= most_mib, f"peaks in MiB: {peaks}")
+
+
+def accounts_on_64_shards(db, rows):
+    split_into(db, 64)
+    db.session()("create table accounts (id bigint primary key, balance bigint)", f"insert into accounts select g, g from generate_series(1, {rows}) g")
+
+
+def export(db, query):
+    words = ["psql", "-X", "-p", db.addresses[0].rsplit(":", 1)[1], "-c", f"copy ({query}) to stdout"]
+    return subprocess.run(words, capture_output=True, check=False).stdout.count(b"\n")
+
+
+@case("promise", control=False, seconds=600, alone=True)
+def many_exports_at_once_all_succeed_within_memory(db):
+    """Each node has 1 GiB. journal/bugs/limits-4-pages-of-scans-were-not-counted.md."""
+    accounts_on_64_shards(db, 600_000)
+    queries = ["select * from accounts", "select * from accounts order by id"] * 50
+    with ThreadPoolExecutor(len(queries)) as pool:
+        counts = collections.Counter(pool.map(lambda query: export(db, query), queries))
+    expect(counts == {600_000: 100}, f"the exports gave these numbers of rows: {dict(counts)}")
+    check_peaks(db, 1.75 * 1024)
+
+
+@case("promise", control=False, seconds=600, alone=True)
+def clients_that_do_not_read_their_scans_starve_nobody_and_stay_within_memory(db):
+    """Each node has 1 GiB. journal/bugs/limits-4-pages-of-scans-were-not-counted.md."""
+    accounts_on_64_shards(db, 600_000)
+    crowd = sessions(db, 1000)
+    for session in crowd:
+        send(session, "select id, repeat('x', 500) from accounts")
+    time.sleep(20)
+    count = export(db, "select * from accounts")
+    expect(count == 600_000, f"an export beside them gave {count} rows")
+    check_peaks(db, 1.75 * 1024)

@@ -4,6 +4,9 @@
 //! wide row, the rest wait for one copy of it at most, and are never refused on its account. While
 //! more wait, each is followed by a rest, so that the peer's thread has time for its other work.
 //!
+//! Long replies, such as the pages of scans, also wait apart and have a bound of their own. They need no rests,
+//! but short parcels overtake them, and are never refused on their account.
+//!
 //! A frame bears the generation in which its parcels were queued, so none gets past a fence by waiting here.
 
 use std::cell::Cell;
@@ -32,6 +35,27 @@ const MAX_REST: Duration = Duration::from_millis(200);
 const NEW_FRAME_BYTES: RangeInclusive<usize> = 2 << 10..=64 << 10;
 /// A reply is wide if it is longer than this, which is more than a page of ordinary rows.
 pub const WIDE_BYTES: usize = 2 << 20;
+/// A reply is long if it is longer than this, and is not wide.
+const LONG_BYTES: usize = 32 << 10;
+/// With this much of long replies unsent, further ones are refused, and their callers ask again.
+const MAX_LONG_BYTES: usize = 32 << 20;
+
+/// Replies that are each a frame of their own.
+#[derive(Default)]
+struct Apart {
+    frames: VecDeque<(Generation, Vec<u8>)>,
+    bytes: usize,
+}
+
+impl Apart {
+    fn pop(&mut self) -> Option<(Generation, Vec<u8>)> {
+        (self.frames.pop_front()).inspect(|(_, frame)| self.bytes -= frame.len())
+    }
+
+    fn is_empty(&self) -> bool {
+        self.frames.is_empty()
+    }
+}
 
 pub struct Outbox {
     limits: Limits,
@@ -39,8 +63,8 @@ pub struct Outbox {
     frames: SharedCell<VecDeque<(Generation, Vec<u8>)>>,
     queued_bytes: Cell<usize>,
     last_frame_bytes: Cell<usize>,
-    /// Each is a frame of its own.
-    wide_replies: SharedCell<VecDeque<(Generation, Vec<u8>)>>,
+    long_replies: SharedCell<Apart>,
+    wide_replies: SharedCell<Apart>,
     /// The least time between two frames that carry relayed parcels. It takes the place of any other pacing.
     spacing: Cell<Duration>,
     filled: Signal,
@@ -55,6 +79,7 @@ impl Outbox {
             frames: SharedCell::default(),
             queued_bytes: Cell::default(),
             last_frame_bytes: Cell::default(),
+            long_replies: SharedCell::default(),
             wide_replies: SharedCell::default(),
             spacing: Cell::default(),
             filled: Signal::default(),
@@ -88,15 +113,20 @@ impl Outbox {
             frame.shrink_to_fit();
             return Err(CallError::TooLarge);
         }
-        if matches!(label, Label::Reply(_)) && frame.len() - before > WIDE_BYTES {
+        if matches!(label, Label::Reply(_)) && frame.len() - before > LONG_BYTES {
+            let (mut queue, most_bytes) = match frame.len() - before > WIDE_BYTES {
+                true => (self.wide_replies.borrow_mut(), MAX_QUEUED_BYTES),
+                false => (self.long_replies.borrow_mut(), MAX_LONG_BYTES),
+            };
             let earlier = frame[..before].to_vec();
-            let mut wide = std::mem::replace(frame, earlier);
-            let mut queue = self.wide_replies.borrow_mut();
-            if queue.iter().map(|it| it.1.len()).sum::<usize>() > MAX_QUEUED_BYTES {
+            let mut own = std::mem::replace(frame, earlier);
+            frames.pop_back_if(|_| before == HEADER_BYTES);
+            if queue.bytes > most_bytes {
                 return Err(CallError::Overloaded);
             }
-            wide.drain(HEADER_BYTES..before);
-            queue.push_back((generation, wide));
+            own.drain(HEADER_BYTES..before);
+            queue.bytes += own.len();
+            queue.frames.push_back((generation, own));
         } else {
             self.queued_bytes.update(|sum| sum + frame.len() - before);
         }
@@ -110,7 +140,8 @@ impl Outbox {
 
     pub fn clear(&self) {
         self.frames.borrow_mut().clear();
-        self.wide_replies.borrow_mut().clear();
+        self.long_replies.take();
+        self.wide_replies.take();
         self.queued_bytes.set(0);
         self.drained.notify();
     }
@@ -131,7 +162,8 @@ impl Outbox {
         let host = &endpoint.host;
         let (mut rests_until, mut last_sent) = (None, Instant::default());
         loop {
-            let has_frames = || !self.frames.borrow().is_empty();
+            let has_frames =
+                || !self.frames.borrow().is_empty() || !self.long_replies.borrow().is_empty();
             let is_filled = || has_frames() || !self.wide_replies.borrow().is_empty();
             match rests_until {
                 None => self.filled.wait_until(is_filled).await,
@@ -152,10 +184,10 @@ impl Outbox {
                 self.queued_bytes.update(|sum| sum - sent);
                 self.drained.notify();
             }
+            self.send_long_replies(&mut *connection, endpoint).await?;
             rests_until.take_if(|end| host.now() >= *end);
-            let is_due = |_: &mut _| rests_until.is_none();
-            let wide = self.wide_replies.borrow_mut().pop_front_if(is_due);
-            if let Some((generation, mut frame)) = wide {
+            let wide = (rests_until.is_none()).then(|| self.wide_replies.borrow_mut().pop());
+            if let Some((generation, mut frame)) = wide.flatten() {
                 let began = host.now();
                 endpoint.seal(&mut frame, generation);
                 connection.send(&frame).await?;
@@ -164,12 +196,40 @@ impl Outbox {
             }
         }
     }
+
+    /// Sends as many as may go ahead of the next short parcels: about 1 MiB.
+    async fn send_long_replies(
+        &self,
+        connection: &mut dyn Outgoing,
+        endpoint: &Endpoint,
+    ) -> io::Result<()> {
+        let mut sent_bytes = 0;
+        while sent_bytes < self.limits.frame_bytes / BACKLOGS_IN_LARGEST {
+            let Some((generation, mut frame)) = self.long_replies.borrow_mut().pop() else {
+                break;
+            };
+            endpoint.seal(&mut frame, generation);
+            connection.send(&frame).await?;
+            sent_bytes += frame.len();
+        }
+        Ok(())
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::frame::Verbatim;
+
+    #[test]
+    fn pages_are_bounded_and_never_cause_a_small_reply_to_be_refused() {
+        let outbox = Outbox::new(Limits::default(), LatestGeneration::default());
+        let page = vec![0; 512 << 10];
+        let is_taken = |id: &u64| outbox.push(Label::Reply(*id), &Verbatim(&page)).is_ok();
+        assert_eq!((0..1000).filter(is_taken).count(), 64);
+        assert_eq!(outbox.push(Label::Reply(1000), &()), Ok(()));
+        assert!(outbox.queued_bytes.get() < 16);
+    }
 
     #[test]
     fn wide_replies_neither_crowd_out_nor_go_ahead_of_a_small_one() {
@@ -186,7 +246,12 @@ mod tests {
         };
         let first = Vec::from_iter(outbox.frames.take().into_iter().flat_map(labels));
         assert_eq!(first, [Label::Reply(20)]);
-        let later = outbox.wide_replies.take().into_iter().flat_map(labels);
+        let later = outbox
+            .wide_replies
+            .take()
+            .frames
+            .into_iter()
+            .flat_map(labels);
         assert!(later.eq((1..10).map(Label::Reply)));
     }
 }

@@ -15,7 +15,7 @@ use crate::draws::DrawLane;
 use crate::holds::Holds;
 use crate::waves::Waves;
 use crate::write_set::job::Lanes;
-use crate::{Interruption, TxnError};
+use crate::{Interruption, PageMemory, TxnError};
 
 /// How long a transaction that holds locks waits for the oracle: time enough for a failover.
 const LOCKED_TIMEOUT: Duration = Duration::from_secs(2);
@@ -45,6 +45,7 @@ pub struct Shared {
     pub router: Router,
     /// Where scans with large selections take turns.
     pub bulk_lane: BulkLane,
+    pub page_memory: SharedCell<PageMemory>,
     pub holds: Rc<Holds>,
     pub plans: SharedCell<Option<Weak<dyn Plans>>>,
     /// The blind transactions that are about to go to this thread's commit queue.
@@ -72,6 +73,7 @@ impl Coordinator {
             oracle,
             router,
             bulk_lane: BulkLane::new(host),
+            page_memory: SharedCell::new(PageMemory::new(PageMemory::USUAL_BYTES)),
             holds: Rc::default(),
             plans: SharedCell::default(),
             jobs: SharedCell::default(),
@@ -86,6 +88,11 @@ impl Coordinator {
         let holds = shared.holds.clone();
         host.spawn(holds.keep_telling(host.clone(), shared.oracle.clone()));
         Self(shared)
+    }
+
+    /// Has later scans share `memory` with those of the node's other threads.
+    pub fn use_page_memory(&self, memory: PageMemory) {
+        self.0.page_memory.replace(memory);
     }
 
     /// The latest that this coordinator has heard of.

@@ -107,7 +107,7 @@ pub use protocol::{
     disks_are_full, move_marker, pack_row, packed_rows,
 };
 pub use reader::Reader;
-pub use scan::Pages;
+pub use scan::{PageMemory, Pages};
 pub use scan_terms::{Order, OwnWrites, Scan};
 pub use session_locks::{Holdings, SessionLocks};
 pub use snapshot::Isolation;

@@ -19,7 +19,7 @@ use crate::machine::holding::Step;
 use crate::page_turns::PageTurns;
 use crate::replica::{Machine, Replica};
 use crate::surveys::Surveys;
-use crate::verbs::MAX_WIDE_PAGES;
+use crate::verbs::{MAX_BRIEF_PAGES, MAX_WIDE_PAGES};
 use crate::wide_rows::WideRows;
 use crate::{Settings, resolved};
 
@@ -56,6 +56,8 @@ pub struct DataNode {
     pub wide_rows: WideRows,
     pub page_turns: PageTurns,
     pub surveys: Surveys,
+    /// The places for ordinary pages that are being read, or wait to be sent.
+    pub brief_pages: Semaphore,
     /// The places for wide pages that are being read, or are not yet on their way.
     pub wide_pages: Semaphore,
     /// Those for wide pages that may take seconds, so that no others wait for them.
@@ -109,6 +111,7 @@ impl Shards {
             wide_rows: WideRows::default(),
             page_turns: PageTurns::default(),
             surveys: Surveys::default(),
+            brief_pages: Semaphore::new(MAX_BRIEF_PAGES),
             wide_pages: Semaphore::new(MAX_WIDE_PAGES),
             costly_wide_pages: Semaphore::new(MAX_WIDE_PAGES),
         };

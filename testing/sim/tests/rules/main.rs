@@ -60,6 +60,7 @@ mod rewinds;
 mod rewritten_writes;
 mod routes;
 mod savepoints;
+mod scan_memory;
 mod sequences;
 mod serializable;
 mod sizes;

@@ -2,7 +2,7 @@
 //!
 //! Shards keep their rows in one order, so where one splits both halves go on from the same key.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -15,7 +15,9 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use types::{ColumnSet, Selected, SortKey, SqlError, Value, row};
 
 use super::compact::Compacted;
+use super::page_memory::Reservation;
 use super::sender::Sender;
+use super::window::{Place, Shape, Window};
 use crate::coordinator::Shared;
 use crate::in_doubt::{Verdicts, rereading};
 use crate::read_set::ReadSet;
@@ -26,7 +28,7 @@ use crate::{Reader, TxnError};
 
 /// Each page of a gradual scan is this many times the one before.
 pub const PAGE_GROWTH: usize = 8;
-const LARGE_PAGE_BYTES: usize = 512 << 10;
+pub const LARGE_PAGE_BYTES: usize = 512 << 10;
 /// A page is wide if it ends with a row that takes this much memory.
 const WIDE_BYTES: usize = 4 << 20;
 /// The most that one scan's wide pages may take while they wait for its reader, unless there is but one.
@@ -38,7 +40,10 @@ pub type Request = ToShard<protocol::Scan>;
 /// Those of the latest page that had doubts. A large writer's rows fill many pages in a row.
 type LatestVerdicts = Rc<SharedCell<Rc<Verdicts>>>;
 
-/// The pages that are on their way, each under the number of a lane. Dropping this stops them.
+/// A page that has been fetched, with its lane and its room.
+type Arrival = (usize, Fetched, Place);
+
+/// The pages that are wanted or on their way, each under the number of a lane. Dropping this stops them.
 pub struct Fetches {
     shared: Rc<Shared>,
     sender: Rc<Sender>,
@@ -50,8 +55,13 @@ pub struct Fetches {
     /// Present if the rows will wait for those of other shards, to be put in this order.
     pub merge_order: Option<Rc<[SortKey]>>,
     columns: ColumnSet,
-    pending: FuturesUnordered<LocalFuture<'static, Result<(usize, Fetched), TxnError>>>,
-    /// The key at which each of those starts.
+    pending: FuturesUnordered<LocalFuture<'static, Result<Arrival, TxnError>>>,
+    /// Those that have no place in the window yet, each with its lane and its number.
+    queued: VecDeque<(usize, u64, Request)>,
+    window: Rc<Window>,
+    /// For the rows that have been taken from here, until the next are.
+    in_hand: Reservation,
+    /// The key at which each page starts that is pending or queued.
     starts: Rc<SharedCell<BTreeMap<u64, Vec<u8>>>>,
     started: u64,
     last_page_bytes: usize,
@@ -107,8 +117,18 @@ impl Fetched {
 }
 
 impl Fetches {
-    pub fn new(reader: &Reader, sender: Sender, slots: SlotRange, columns: ColumnSet) -> Self {
+    pub fn new(
+        reader: &Reader,
+        sender: Sender,
+        slots: SlotRange,
+        columns: ColumnSet,
+        shape: Shape,
+    ) -> Self {
+        let account = reader.shared.page_memory.borrow().open_account();
         Self {
+            queued: VecDeque::new(),
+            in_hand: account.reserve(0),
+            window: Window::new(account, shape).into(),
             shared: reader.shared.clone(),
             sender: sender.into(),
             snapshot: reader.snapshot.clone(),
@@ -126,39 +146,57 @@ impl Fetches {
         }
     }
 
+    /// The page is asked for by a later [`send_queued`](Self::send_queued).
+    pub fn queue(&mut self, lane: usize, request: Request) {
+        self.started += 1;
+        let start = request.verb.span.start.clone();
+        self.starts.borrow_mut().insert(self.started, start);
+        self.queued.push_back((lane, self.started, request));
+        self.window.note_lanes(self.count());
+    }
+
+    /// Asks for as many of the queued pages as there is room for, which is at least one if none is pending.
+    pub fn send_queued(&mut self) {
+        while let Some((.., request)) = self.queued.front()
+            && let Some(place) =
+                (self.window).reserve(request.verb.page_bytes, self.pending.is_empty())
+        {
+            let (lane, number, request) = self.queued.pop_front().expect("one is queued");
+            self.send((lane, number), request, place);
+        }
+    }
+
     /// In a task of its own, which goes on while the reader is busy or its client is idle.
-    pub fn start(&mut self, lane: usize, request: Request) {
+    fn send(&mut self, (lane, number): (usize, u64), request: Request, mut place: Place) {
         let (mut answer, receiver) = oneshot::channel();
-        let (shared, ToShard { route, verb }) = (self.shared.clone(), request);
+        let (shared, route) = (self.shared.clone(), request.route);
         let (verdicts, snapshot) = (self.verdicts.clone(), self.snapshot.clone());
         let (sender, slots) = (self.sender.clone(), self.within(route.slots));
         let (columns, pieces) = (self.columns, self.pieces.clone());
-        self.started += 1;
-        let (starts, number) = (self.starts.clone(), self.started);
-        starts.borrow_mut().insert(number, verb.span.start.clone());
-        let read = move || {
-            let request = ToShard {
-                route,
-                verb: verb.clone(),
-            };
-            fetch(
-                shared.clone(),
-                sender.clone(),
-                verdicts.clone(),
-                (snapshot.clone(), slots, columns),
-                pieces.clone(),
-                request,
-            )
-        };
+        let (starts, window) = (self.starts.clone(), self.window.clone());
         let (room, order) = (self.room.clone(), self.merge_order.clone());
-        let host = self.host().clone();
         // Boxed, since the task below would hold it twice over, and is copied as it is spawned.
         let fetch = base::boxed(|| async move {
+            let read = || {
+                let verb = request.verb.clone();
+                fetch(
+                    shared.clone(),
+                    sender.clone(),
+                    verdicts.clone(),
+                    (snapshot.clone(), slots, columns),
+                    pieces.clone(),
+                    (ToShard { route, verb }, place.most_bytes),
+                )
+            };
             let (mut fetched, room) = within_room(room, read).await?;
-            if let Some(order) = order.filter(|_| room.is_some()) {
-                fetched.compact(&order, &host).await?;
+            if !window.fill(&mut place, &fetched) {
+                base::rare!("txn: a page is too large to keep, and is read again later");
+                return Ok((Fetched::new(Vec::new(), Some(request)), place, None));
             }
-            Ok::<_, TxnError>((fetched, room))
+            if let Some(order) = order.filter(|_| room.is_some()) {
+                fetched.compact(&order, &shared.host).await?;
+            }
+            Ok::<_, TxnError>((fetched, place, room))
         });
         let trip = self.meter.leave_for([route.shard]);
         self.shared.host.spawn(async move {
@@ -172,23 +210,40 @@ impl Fetches {
             }
         });
         let fetched = async move {
-            let (fetched, _room) = receiver.await.expect("a fetch answers")?;
+            let (fetched, place, _room) = receiver.await.expect("a fetch answers")?;
             starts.borrow_mut().remove(&number);
-            Ok((lane, fetched))
+            Ok((lane, fetched, place))
         };
         self.pending.push(Box::pin(fetched));
     }
 
     pub async fn next(&mut self) -> Result<Option<(usize, Fetched)>, TxnError> {
+        if self.window.shape != Shape::Merged {
+            self.in_hand.resize(0);
+        }
+        self.send_queued();
         let next = self.pending.next().await;
         self.snapshot.check_generation(&self.shared)?;
-        let next = next.transpose()?;
+        let next = next.transpose()?.map(|(lane, fetched, place)| {
+            self.in_hand = self.window.hand_over(place);
+            (lane, fetched)
+        });
         if let Some((_, fetched)) = &next
             && let [Selected::Rows(rows), ..] = &fetched.selected[..]
         {
             self.last_page_bytes = rows.len() * size_bytes(&rows[..rows.len().min(1)]);
         }
         Ok(next)
+    }
+
+    /// Says how much a merge holds of the pages that it has taken.
+    pub fn note_in_hand(&mut self, bytes: usize) {
+        self.in_hand.resize(bytes);
+    }
+
+    /// How much of one lane's rows a merge has room for.
+    pub fn lane_bytes(&self) -> usize {
+        self.window.even_bytes()
     }
 
     pub fn host(&self) -> &Host {
@@ -200,17 +255,17 @@ impl Fetches {
     }
 
     pub fn count(&self) -> usize {
-        self.pending.len()
+        self.pending.len() + self.queued.len()
     }
 
     pub fn is_idle(&self) -> bool {
-        self.pending.is_empty()
+        self.count() == 0
     }
 
-    /// Asks for the next page of an unsorted scan, all of whose rows come in lane 0.
+    /// Queues the next page of an unsorted scan, all of whose rows come in lane 0.
     pub fn go_on(&mut self, rest: &Request) {
         for request in self.onward(rest) {
-            self.start(0, request);
+            self.queue(0, request);
         }
     }
 
@@ -331,9 +386,10 @@ async fn fetch(
     latest: LatestVerdicts,
     (snapshot, slots, columns): (Snapshot, SlotRange, ColumnSet),
     pieces: Option<Pieces>,
-    mut request: Request,
+    (mut request, most_bytes): (Request, usize),
 ) -> Result<Fetched, TxnError> {
     snapshot.check_readable()?;
+    let wanted_bytes = std::mem::replace(&mut request.verb.page_bytes, most_bytes);
     let is_here = |(slot, _): &&(Slot, KeySpan)| slots.contains(*slot);
     let pieces = (pieces.as_deref()).map(|all| Vec::from_iter(all.iter().filter(is_here)));
     request.verb.pieces =
@@ -355,6 +411,7 @@ async fn fetch(
     )) = snapshot.read_fenced(&shared, columns, read).await?
     else {
         base::rare!("txn: a scan goes on in both halves of a shard");
+        request.verb.page_bytes = wanted_bytes;
         let (selected, rest) = (Vec::new(), Some(request));
         return Ok(Fetched::new(selected, rest));
     };
@@ -374,7 +431,7 @@ async fn fetch(
     let mut rest = None;
     if let PageEnd::FullBefore(key) = end {
         (_, request.verb.span) = scan.span.cut_before(&key, scan.direction);
-        request.verb.page_bytes = request.verb.page_bytes.saturating_mul(PAGE_GROWTH);
+        request.verb.page_bytes = wanted_bytes.saturating_mul(PAGE_GROWTH);
         rest = Some(request);
     }
     Ok(Fetched::new(selected, rest))

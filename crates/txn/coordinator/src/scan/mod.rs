@@ -1,23 +1,27 @@
 //! Runs a selection on many shards at once, a page at a time.
 //!
-//! Only a page or two is read ahead at each shard, so a scan goes no faster than its reader.
+//! At most a page or two is read ahead at each shard, and less if [memory](page_memory) is short, so a scan goes no faster than its reader.
 
 mod compact;
 mod fetch;
+mod page_memory;
 mod sender;
 mod sorted;
 mod stretches;
+mod window;
 
 use std::rc::Rc;
 
 use base::{KeySpan, Slot, SlotRange};
 use protocol::{self, PackedSelection, Route, ToShard};
-use types::Selected;
+use types::{Output, Selected};
 
 use self::fetch::{Fetches, Pieces, Request, is_small};
+pub use self::page_memory::PageMemory;
 use self::sender::Sender;
 use self::sorted::Merge;
 use self::stretches::Stretches;
+use self::window::Shape;
 use crate::scan_terms::{Order, Scan};
 use crate::snapshot::read_tracker::ReadUnderWay;
 use crate::{Reader, TxnError};
@@ -50,11 +54,17 @@ impl Pages {
         page_bytes: usize,
     ) -> Self {
         let slots = scan.slot.map_or(SlotRange::ALL, SlotRange::only);
+        let shape = match (scan.order, &scan.selection.output) {
+            (Order::Sorted, _) => Shape::Merged,
+            (_, Output::Rows { .. }) => Shape::Rows,
+            (_, Output::Groups { .. }) => Shape::Groups,
+        };
         let mut fetches = Fetches::new(
             reader,
             Sender::new(&scan),
             slots,
             scan.selection.columns_read(),
+            shape,
         );
         let mut merge = (scan.order == Order::Sorted).then(|| Merge::new(&scan.selection));
         fetches.merge_order = (merge.as_ref().filter(|_| scan.slot.is_none())).map(Merge::order);
@@ -78,8 +88,9 @@ impl Pages {
                 page_bytes,
             };
             let lane = merge.as_mut().map_or(0, Merge::add_lane);
-            fetches.start(lane, ToShard { route, verb });
+            fetches.queue(lane, ToShard { route, verb });
         }
+        fetches.send_queued();
         Self {
             fetches,
             merge,
@@ -92,6 +103,7 @@ impl Pages {
 
     pub async fn next(&mut self) -> Result<Option<Selected>, TxnError> {
         let page = self.next_page().await?;
+        self.fetches.send_queued();
         self.under_way.take_if(|_| page.is_none());
         Ok(page)
     }
@@ -128,7 +140,7 @@ impl Pages {
         self.fetches.least_start().filter(|_| holds_none)
     }
 
-    /// How many pages of an unsorted scan have been asked for and not yet taken.
+    /// How many pages of an unsorted scan are wanted and have not yet been taken.
     pub fn on_their_way(&self) -> usize {
         self.merge.as_ref().map_or(self.fetches.count(), |_| 0)
     }

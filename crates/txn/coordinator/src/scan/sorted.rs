@@ -28,9 +28,6 @@ fn size_bytes<'a>(rows: impl IntoIterator<Item = &'a Row>) -> usize {
     .sum()
 }
 
-/// A lane reads on until it has this much waiting, so that shards with few matches all keep busy.
-const AHEAD_BYTES: usize = 512 << 10;
-
 pub struct Merge {
     order: Rc<[SortKey]>,
     lanes: Vec<Lane>,
@@ -94,14 +91,22 @@ impl Merge {
         while self.merged.is_empty() {
             self.merged = self.take_least().into();
             let is_starved = self.merged.is_empty();
-            (0..self.lanes.len()).for_each(|lane| self.read_on(lane, is_starved, fetches));
+            let ahead_bytes = fetches.lane_bytes();
+            for lane in 0..self.lanes.len() {
+                // A lane reads on until it has its share waiting, so that shards with few matches all keep busy.
+                if self.lanes[lane].waiting_bytes < ahead_bytes {
+                    self.read_on(lane, is_starved, fetches);
+                }
+            }
             if !is_starved {
                 break;
             }
-            match fetches.next().await? {
-                Some((lane, fetched)) => self.absorb(lane, fetched)?,
-                None => return Ok(None),
-            }
+            let Some((lane, fetched)) = fetches.next().await? else {
+                fetches.note_in_hand(0);
+                return Ok(None);
+            };
+            self.absorb(lane, fetched)?;
+            fetches.note_in_hand(self.size_bytes());
         }
         Ok(Some(self.take_merged(fetches.host()).await?))
     }
@@ -120,7 +125,7 @@ impl Merge {
 
     fn read_on(&mut self, number: usize, is_starved: bool, fetches: &mut Fetches) {
         let lane = &mut self.lanes[number];
-        let (Rest::NotAskedFor(rest), ..AHEAD_BYTES) = (&lane.rest, lane.waiting_bytes) else {
+        let Rest::NotAskedFor(rest) = &lane.rest else {
             return;
         };
         let is_running_out = lane.waiting_bytes < rest.verb.page_bytes / PAGE_GROWTH / 2;
@@ -131,7 +136,7 @@ impl Merge {
         lane.rest = Rest::OnItsWay;
         for (place, request) in requests.into_iter().enumerate() {
             let lane = if place == 0 { number } else { self.add_lane() };
-            fetches.start(lane, request);
+            fetches.queue(lane, request);
         }
     }
 

@@ -64,7 +64,7 @@ impl Stretches {
         self.probed
             .resize_with(self.probed.len().max(place + 1), || None);
         self.probed[place] = Some(rest);
-        fetches.start(place + 1, probe);
+        fetches.queue(place + 1, probe);
     }
 
     /// Takes the answer to the probe in `lane`: what it left unread, unless it read all.

@@ -40,7 +40,7 @@ pub use prepare::{
 };
 pub use read::{read, read_newest};
 pub use rewind::rewind;
-pub use scan::{MAX_WIDE_PAGES, scan, scan_newest};
+pub use scan::{MAX_BRIEF_PAGES, MAX_WIDE_PAGES, scan, scan_newest};
 pub use skip::test_locks;
 pub use verify::verify;
 pub use watch::{renew_watch, watch};

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use base::effort::{self, BUDGET, Effort, Fault, SLICE};
 use base::host::Pool;
-use base::{Direction, GroupId, Host, Key, KeySpan, SlotRange, Timestamp, codec};
+use base::{Direction, GroupId, Key, KeySpan, SlotRange, Timestamp, codec};
 use bytes::Bytes;
 use protocol::{Caller, Found, InDoubtRow, Page, PageEnd, Refusal, Scan, ScanNewest, too_large};
 use storage::{DiskError, Space, Store, Stretch, View};
@@ -49,6 +49,8 @@ const WIDE_BYTES: usize = 2 << 20;
 /// Threads read wide pages far faster than the node sends them, so a node has only so many at once,
 /// and as many that are costly.
 pub const MAX_WIDE_PAGES: usize = 4;
+/// Threads may read other pages faster than a core sends them, too. So it has only so many among the brief jobs.
+pub const MAX_BRIEF_PAGES: usize = 16;
 
 pub async fn scan(leader: Rc<Leader>, request: Scan) -> Result<Page, Refusal> {
     leader.admit(request.caller).await?;
@@ -170,7 +172,7 @@ type Reading = Result<Result<Walked, SqlError>, DiskError>;
 /// is made in a turn of its own.
 async fn read_in_turn(node: &DataNode, capture: Arc<FrozenCapture>) -> Result<Reading, Fault> {
     let host = &node.host;
-    if let Some(reading) = read_narrow_page(host, capture.clone()).await? {
+    if let Some(reading) = read_narrow_page(node, capture.clone()).await? {
         return Ok(reading);
     }
     let read_in = async |places: &Semaphore, pool, budget| {
@@ -201,11 +203,14 @@ async fn read_in_turn(node: &DataNode, capture: Arc<FrozenCapture>) -> Result<Re
 
 /// A page that proves costly is begun again in another pool, where it delays no audit.
 async fn read_narrow_page(
-    host: &Host,
+    node: &DataNode,
     capture: Arc<FrozenCapture>,
 ) -> Result<Option<Reading>, Fault> {
-    let read = move || capture.read(WIDE_BYTES);
-    match (host.compute_in(Pool::Brief, BRIEF_EFFORT, read.clone())).await {
+    let (host, read) = (&node.host, move || capture.read(WIDE_BYTES));
+    let place = node.brief_pages.acquire().await;
+    let reading = (host.compute_in(Pool::Brief, BRIEF_EFFORT, read.clone())).await;
+    drop(place);
+    match reading {
         Err(Fault::TooCostly) => host.compute(PAGE_EFFORT + BUDGET, read).await,
         reading => reading,
     }

@@ -30,3 +30,25 @@ or a slow one would let them lapse and never confirm anything.
 A property test compares the victims with those of a plain search from each waiter, on random reports with retries, deferrals and companions, in both message forms.
 Another changes the reports between the suspicion and its confirmation. The planted bugs are `wait-for-ones-own-share`, `confirm-a-wait-for-another`,
 `trust-a-stale-wait` and `take-a-chain-for-a-cycle`.
+
+## Measured
+
+19,500 sessions on 256 shards, with three data nodes of one thread each, in the debug build. The machine's 32 cores had a load of 55 to 105, so the times are only upper bounds.
+
+| crowd | an oracle's processor | the busiest data node's | a bystander's longest wait, while the crowd stood | eight deadlocks beside it | holders |
+|---|---|---|---|---|---|
+| a chain, finding components at once | 41 to 54% | 70 to 84% | 0.23 to 0.25 s | 0.27 to 0.52 s | kept their locks |
+| a chain, peeling off what no cycle leads to first | 30 to 39% | 76% | 0.56 s | 0.24 to 0.50 s | kept their locks |
+| 9,750 sharers and as many waiters, with only the reports mended | 12 to 19% | 53 to 68% | 1.1 to 1.9 s | 0.09 to 0.24 s, and one lost its locks | lost them |
+| the same, with the queue's counts and the lists of followers | 12 to 14% | 65% | 0.14 s | 0.09 to 0.21 s | kept them |
+
+Nearly all of an oracle's share is on the searching thread. The wrong guess was that reports were a leader's only quadratic cost: a profile showed two more.
+
+While the whole crowd arrived within 3 s, the bystander waited up to 1 s. The chain drained at only 12 to 21 a second, since each hop waited for a data node that was
+sweeping and reporting for 85 shards. That work is linear, but is repeated 20 to 100 times a second. The chain has yet to be timed in a release build on a quiet machine.
+
+## What is still more than linear
+
+- A queue with a waiter that holds some of the row, or has companions or additions, is walked at each release. So is one with sharers that only defer.
+- A request looks at every standing precedence of its shard.
+- Until cluster version 9, a report lists up to 256 holders for each waiter.

@@ -103,14 +103,14 @@ def a_convoy_of_lock_waits_stalls_nobody_else_and_drains(db):
     expect(longest < 1 and not failed and ends == {"ok": 2000}, figure)
 
 
-@case("promise", control=False, seconds=180, alone=True)
+@case("promise", control=False, seconds=600, alone=True)
 def many_who_wait_for_a_row_that_many_share_cost_nobody_their_locks(db):
-    """2,500 sessions share a parent row, which 2,500 others want. journal/bugs/limits-5-holders-listed-for-each-waiter.md."""
+    """9,000 sessions share a parent row, which 9,000 others want. journal/bugs/limits-5-holders-listed-for-each-waiter.md."""
     owner = db.session()
     owner("create table parent (id int primary key, n int)", "insert into parent values (0, 0)")
     owner("create table child (id int primary key, parent int references parent)")
-    crowd, bystander = sessions(db, 5000), Bystander(db)
-    sharers, writers = crowd[:2500], crowd[2500:]
+    crowd, bystander = sessions(db, 18_000), Bystander(db)
+    sharers, writers = crowd[:9000], crowd[9000:]
     for number, session in enumerate(sharers):
         session("begin isolation level read committed", f"insert into child values ({number}, 0)")
     for session in writers:
@@ -119,7 +119,7 @@ def many_who_wait_for_a_row_that_many_share_cost_nobody_their_locks(db):
     for session in sharers:
         send(session, "commit")
     ends, longest = answers(sharers, 30), bystander.stop()
-    expect(longest < 1 and ends == {"ok": 2500}, f"a bystander waited {longest:.1f} s; the inserts ended as {ends}")
+    expect(longest < 1 and ends == {"ok": 9000}, f"a bystander waited {longest:.1f} s; the inserts ended as {ends}")
 
 
 @case("crash", control=False, seconds=300, alone=True)

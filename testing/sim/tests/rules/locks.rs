@@ -126,7 +126,8 @@ fn a_deadlock_of_upgrades_is_broken_within_200_ms_though_an_older_sharer_sits_by
 
 #[test]
 fn a_sharer_that_upgrades_waits_for_the_others_and_not_for_itself() {
-    tell_catching(&["wait-for-ones-own-share"], async |bank| {
+    let bugs = ["wait-for-ones-own-share", "take-an-upgrader-for-a-stranger"];
+    tell_catching(&bugs, async |bank| {
         let share = lock("bob", "SHARE");
         let (mut other, mut upgrader) = (bank.holder(&share).await, bank.holder(&share).await);
         let upgrading = bank.stalled(SECOND, upgrader.run(UPDATE_BOB)).await;

@@ -2,9 +2,9 @@
 //!
 //! The graph has a node for each wait, and one for each transaction that a wait keeps from releasing
 //! its locks. The waiters of a group reach its holders by way of shared nodes, so the graph is no
-//! larger than the reports. One pass finds its strongly connected components, and usually that is all.
+//! larger than the reports. One pass shows that it has no cycle, and usually that is all.
 //!
-//! Within a component, imagine the waits being added from the oldest to the youngest. A wait is the
+//! Within a strongly connected component, imagine the waits being added from the oldest to the youngest. A wait is the
 //! youngest of a cycle if it is on one as soon as it is added. When each edge first lies on a cycle is
 //! found by bisecting on that order (Tarjan, "An improved algorithm for hierarchical clustering using
 //! strong components", 1983). That takes a pass over the component for each halving.
@@ -56,7 +56,7 @@ pub fn search<'a>(reports: impl IntoIterator<Item = (&'a Reporter, &'a Vec<WaitG
     let waits = Vec::from_iter(waits);
     let graph = Graph::new(&groups, &waits);
     let mut components = Components::new(graph.nodes);
-    let (mut edges, _) = components.split(graph.edges.clone(), 0);
+    let (mut edges, _) = components.split(graph.edges_beyond_cycles(), 0);
     if base::planted!("take-a-chain-for-a-cycle") {
         edges.clone_from(&graph.edges);
     }
@@ -158,6 +158,32 @@ impl Graph {
 
     fn link(&mut self, from: Node, to: Node) {
         self.edges.push(Edge { from, to, rank: 0 });
+    }
+
+    /// The edges that are on a cycle or can be reached from one. To peel off the others, from the nodes that
+    /// nothing leads to, is several times quicker than to find components.
+    fn edges_beyond_cycles(&self) -> Vec<Edge> {
+        effort::spend(self.edges.len());
+        let (mut entries, mut last_exits) = (vec![0_u32; self.nodes], vec![None; self.nodes]);
+        // For each edge, the one before it that leaves the same node.
+        let mut earlier_exits = Vec::with_capacity(self.edges.len());
+        for (place, edge) in self.edges.iter().enumerate() {
+            entries[edge.to] += 1;
+            earlier_exits.push(last_exits[edge.from].replace(place));
+        }
+        let mut unreached = Vec::from_iter((0..self.nodes).filter(|it| entries[*it] == 0));
+        while let Some(node) = unreached.pop() {
+            let mut exit = last_exits[node];
+            while let Some(place) = exit {
+                let to = self.edges[place].to;
+                entries[to] -= 1;
+                if entries[to] == 0 {
+                    unreached.push(to);
+                }
+                exit = earlier_exits[place];
+            }
+        }
+        Vec::from_iter(self.edges.iter().copied().filter(|it| entries[it.from] > 0))
     }
 
     /// For each node, the first transaction along the cycle that it was first on.

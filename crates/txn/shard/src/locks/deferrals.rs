@@ -21,7 +21,10 @@ struct Rivals {
 impl Deferrals {
     /// The waiters that `waiter` lets go first, if no holder keeps it out.
     pub fn of(&mut self, locks: &Locks, waiter: &Participant) -> &[TxnId] {
-        let Some((key, mode)) = &*waiter.waiting.awaited.borrow() else {
+        let (Some((key, mode)), true) = (
+            &*waiter.waiting.awaited.borrow(),
+            waiter.waiting.is_orderly.get(),
+        ) else {
             return &[];
         };
         let Some(lock) = locks.get(key).filter(|it| it.holders.admit(waiter, *mode)) else {

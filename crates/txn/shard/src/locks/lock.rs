@@ -148,6 +148,26 @@ impl Holders {
         own.any(|txn| self.held_by(*txn) != Held::default())
     }
 
+    /// Whether every holder counts against `asker`, and will for as long as it waits.
+    pub fn is_stranger(&self, asker: &Participant) -> bool {
+        asker.companions().is_none_or(|it| it.is_empty())
+            && asker.holdings.additions().is_empty()
+            && (!self.include(asker) || base::planted!("take-an-upgrader-for-a-stranger"))
+    }
+
+    /// Whether no [stranger](Self::is_stranger) is [admitted](Self::admit) in `mode`.
+    pub fn bar_strangers(&self, mode: Mode) -> bool {
+        let is_written = match &self.hold {
+            Hold::Free => false,
+            Hold::Exclusive(_, held, _) => held.conflicts_with(mode),
+            Hold::Shared(_) => mode > Mode::KeyShare,
+        };
+        let strongest = self.row_locks.keys().next();
+        is_written
+            || strongest.is_some_and(|(Reverse(held), _)| held.conflicts_with(mode))
+                && !base::planted!("ignore-row-locks")
+    }
+
     /// One whose row lock keeps additions out, unless they are its companions'.
     pub fn barring_additions(&self) -> Option<TxnId> {
         let (Reverse(strongest), holder) = *self.row_locks.keys().next()?;

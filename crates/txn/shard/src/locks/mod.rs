@@ -27,6 +27,7 @@ pub mod undo_log;
 mod unstored;
 mod waiting;
 
+use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 use std::rc::{Rc, Weak};
@@ -69,6 +70,8 @@ pub struct Locks {
     range_locks: Vec<(TxnId, RangeLock)>,
     pub fingerprints: HashMap<TxnId, Fingerprints>,
     participants: HashMap<TxnId, Rc<Participant>>,
+    /// Those who wait behind each keeper.
+    followers: RefCell<HashMap<TxnId, Vec<Rc<Participant>>>>,
     last_lock_incarnation: LockIncarnation,
     /// How many additions each committed transaction has that are not yet in the store.
     folding: HashMap<TxnId, usize>,
@@ -267,7 +270,8 @@ impl Locks {
 
     /// Queues for a row that others hold. `waiter.awaited` is cleared when its turn comes.
     pub fn queue(&mut self, waiter: &Rc<Participant>, key: &Key, want: Want, temper: Temper) {
-        self.lock(key).queue.join(waiter, want, temper);
+        let Lock { holders, queue, .. } = self.lock(key);
+        queue.join(waiter, (want, temper), holders);
         waiter
             .waiting
             .awaited
@@ -277,9 +281,32 @@ impl Locks {
         }
     }
 
+    /// Says which keeper `waiter` waits behind, if any, and for what.
+    pub fn set_behind(&self, waiter: &Rc<Participant>, behind: Option<(TxnId, Key, Mode)>) {
+        let keeper = behind.as_ref().map(|(keeper, ..)| *keeper);
+        let former = waiter.waiting.replace_behind(behind);
+        if former == keeper {
+            return;
+        }
+        let mut followers = self.followers.borrow_mut();
+        if let Some(former) = former {
+            let list = followers
+                .get_mut(&former)
+                .expect("a keeper's followers are listed");
+            let place = list.iter().position(|it| Rc::ptr_eq(it, waiter));
+            list.swap_remove(place.expect("a follower is listed"));
+            if list.is_empty() {
+                followers.remove(&former);
+            }
+        }
+        if let Some(keeper) = keeper {
+            followers.entry(keeper).or_default().push(waiter.clone());
+        }
+    }
+
     /// Ends whatever wait `waiter` is in.
     pub fn withdraw(&mut self, waiter: &Rc<Participant>) {
-        waiter.waiting.set_behind(None);
+        self.set_behind(waiter, None);
         if let Some((key, _)) = waiter.waiting.awaited.take() {
             self.amend(key, |lock| lock.queue.leave(waiter));
         }
@@ -366,8 +393,8 @@ impl Locks {
     /// Lets those who wait for rows that `keeper` has spilled or range-locked look at them again. They
     /// have no queue, so the longest waiting must look first, or a retry could starve them.
     pub fn wake_behind(&self, keeper: TxnId) {
-        let is_behind = |it: &&Rc<Participant>| it.waiting.row_awaited_from(keeper).is_some();
-        let mut waiters = Vec::from_iter(self.participants().filter(is_behind));
+        let followers = self.followers.borrow();
+        let mut waiters = Vec::from_iter(followers.get(&keeper).into_iter().flatten());
         waiters.sort_by_key(|it| (Reverse(it.waiting.sweeps()), it.state().seniority, it.txn));
         waiters.iter().for_each(|waiter| waiter.changed.notify());
     }

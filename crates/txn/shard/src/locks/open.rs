@@ -59,8 +59,8 @@ impl Locks {
 
     /// Queues ahead of all others, who are waiting for `holder` anyway.
     pub fn queue_first(&mut self, holder: &Rc<Participant>, key: &Key, want: Want, temper: Temper) {
-        let queue = &mut self.lock(key).queue;
-        queue.join(holder, want, temper);
+        let Lock { holders, queue, .. } = self.lock(key);
+        queue.join(holder, (want, temper), holders);
         queue.waiters.rotate_right(1);
         holder
             .waiting

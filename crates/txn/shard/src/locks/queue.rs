@@ -31,6 +31,10 @@ const STILL_SWEEPS: u32 = 10;
 #[derive(Default)]
 pub struct Queue {
     pub(super) waiters: VecDeque<Waiter>,
+    /// How many of those want each mode.
+    wanting: [u32; Mode::ALL.len()],
+    /// How many of those are [strangers](Waiter::is_stranger) to the row.
+    strangers: u32,
     /// How often the lock has passed to a waiter, or an addition has been stored.
     turns: u32,
     /// Whether the last to be given it wanted it to itself.
@@ -41,6 +45,8 @@ pub(super) struct Waiter {
     pub participant: Rc<Participant>,
     want: Want,
     temper: Temper,
+    /// Whether it holds nothing of the row and has no companions, so that every holder counts against it.
+    is_stranger: bool,
     /// Set if it needs not the lock but only news of the escrow's additions, since this place. Such
     /// a watcher holds up nobody: on a hot row, that would start a convoy.
     pub watching_since: Option<Place>,
@@ -92,7 +98,16 @@ impl Queue {
         self.waiters.len()
     }
 
-    pub(super) fn join(&mut self, participant: &Rc<Participant>, want: Want, temper: Temper) {
+    pub(super) fn join(
+        &mut self,
+        participant: &Rc<Participant>,
+        (want, temper): (Want, Temper),
+        holders: &Holders,
+    ) {
+        (participant.waiting.is_orderly).set(temper == Temper::Orderly);
+        let is_stranger = holders.is_stranger(participant);
+        self.wanting[want.mode() as usize] += 1;
+        self.strangers += u32::from(is_stranger);
         participant.waiting.vigil.set(Vigil {
             turns: self.turns,
             ..Vigil::default()
@@ -101,14 +116,26 @@ impl Queue {
             participant: participant.clone(),
             want,
             temper,
+            is_stranger,
             watching_since: None,
         });
     }
 
+    fn remove(&mut self, place: usize) -> Option<Waiter> {
+        let waiter = self.waiters.remove(place)?;
+        self.wanting[waiter.want.mode() as usize] -= 1;
+        self.strangers -= u32::from(waiter.is_stranger);
+        Some(waiter)
+    }
+
+    fn wanted_modes(&self) -> impl Iterator<Item = Mode> {
+        (Mode::ALL.into_iter()).filter(|mode| self.wanting[*mode as usize] > 0)
+    }
+
     /// Whether a newcomer who took `mode` would be in the way of anyone who is waiting.
     pub(super) fn bars(&self, mode: Mode) -> bool {
-        let mut wanted = self.waiters.iter().map(|it| it.want.mode());
-        wanted.any(|it| it.conflicts_with(mode)) && !base::planted!("overtake-the-queue")
+        self.wanted_modes().any(|it| it.conflicts_with(mode))
+            && !base::planted!("overtake-the-queue")
     }
 
     /// Each waiter in turn, with the mode that it wants, and whether it is [orderly](Temper::Orderly).
@@ -131,7 +158,7 @@ impl Queue {
     pub(super) fn leave(&mut self, participant: &Rc<Participant>) {
         let mut waiters = self.waiters.iter();
         if let Some(place) = waiters.position(|it| Rc::ptr_eq(&it.participant, participant)) {
-            self.waiters.remove(place);
+            self.remove(place);
         }
         self.nudge();
     }
@@ -160,6 +187,13 @@ impl Queue {
 
     /// Takes out the waiter whose turn it is, if anyone can be served.
     pub(super) fn next(&mut self, holders: &Holders) -> Option<(Rc<Participant>, Want)> {
+        // Otherwise each of a crowd of sharers would walk the whole queue as it ended.
+        if self.strangers as usize == self.len()
+            && self.wanted_modes().all(|it| holders.bar_strangers(it))
+        {
+            debug_assert!(self.len() > 16 || self.servable(holders).next().is_none());
+            return None;
+        }
         self.servable(holders).next()?;
         let first_adder = self.waiters.iter().find(|it| it.want == Want::Add);
         let is_due = |it: &Waiter| it.participant.waiting.sweeps() >= YIELDING_SWEEPS;
@@ -171,7 +205,7 @@ impl Queue {
             place = (self.servable(holders)).find(|it| self.waiters[*it].want != Want::Add);
         }
         let place = place.or_else(|| self.servable(holders).next())?;
-        let next = self.waiters.remove(place)?;
+        let next = self.remove(place)?;
         self.was_exclusive = next.want != Want::Add;
         self.note_turn();
         self.nudge();

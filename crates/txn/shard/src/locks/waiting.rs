@@ -23,6 +23,8 @@ pub struct Waiting {
     minds_crowds: Cell<bool>,
     /// How long its wait may last, if it is then ended by evicting whoever holds the row.
     evicts_after: Cell<Option<Duration>>,
+    /// Whether it was [orderly](super::Temper::Orderly) when it last joined a queue.
+    pub(super) is_orderly: Cell<bool>,
     pub(super) vigil: Cell<Vigil>,
 }
 
@@ -59,8 +61,9 @@ impl Waiting {
         self.behind.borrow().as_deref().cloned()
     }
 
-    pub fn set_behind(&self, behind: Option<(TxnId, Key, Mode)>) {
-        self.behind.replace(behind.map(Box::new));
+    /// Returns the keeper that it was behind.
+    pub(super) fn replace_behind(&self, behind: Option<(TxnId, Key, Mode)>) -> Option<TxnId> {
+        self.behind.replace(behind.map(Box::new)).map(|it| it.0)
     }
 
     pub fn row_awaited_from(&self, keeper: TxnId) -> Option<Key> {

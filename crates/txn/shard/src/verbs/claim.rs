@@ -110,7 +110,8 @@ impl Writer<'_> {
         loop {
             let is_unkept = || {
                 let keeper = self.obstacle(key, change, || before);
-                (participant.waiting).set_behind(keeper.map(|txn| (txn, key.clone(), want.mode())));
+                let behind = keeper.map(|txn| (txn, key.clone(), want.mode()));
+                locks.borrow().set_behind(participant, behind);
                 keeper.is_none()
             };
             participant.changed.wait_until(is_unkept).await;

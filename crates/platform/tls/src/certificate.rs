@@ -95,8 +95,12 @@ impl Claims {
     }
 }
 
+/// As in PostgreSQL, only the first counts.
 fn common_name(name: &X509Name) -> String {
-    let name = name.iter_common_name().find_map(|it| it.as_str().ok());
+    let name = name
+        .iter_common_name()
+        .next()
+        .and_then(|it| it.as_str().ok());
     name.unwrap_or_default().to_owned()
 }
 

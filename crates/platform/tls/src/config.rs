@@ -11,7 +11,9 @@ use rustls::client::{Resumption, verify_server_cert_signed_by_trust_anchor};
 use rustls::crypto::{self, CryptoProvider};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
-use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
+use rustls::server::{
+    NoServerSessionStorage, ParsedCertificate, ResolvesServerCert, WebPkiClientVerifier,
+};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::version::TLS13;
 use rustls::{
@@ -20,7 +22,11 @@ use rustls::{
 };
 
 use crate::certificate::Claims;
+use crate::sql_verifier::SqlVerifier;
 use crate::{Expiry, Kind, files};
+
+/// The name of PostgreSQL's protocol in ALPN.
+const SQL_PROTOCOL: &[u8] = b"postgresql";
 
 /// ring's algorithms, with the cheapest cipher and key exchange first.
 pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
@@ -119,10 +125,11 @@ pub(crate) struct ForSql {
     /// What they are shown, if not the node's own certificate.
     pub identity: Option<Identity>,
     /// Checks their own certificates. Without it, they are asked for none.
-    pub verifier: Option<Arc<dyn ClientCertVerifier>>,
+    pub verifier: Option<Arc<SqlVerifier>>,
 }
 
 /// Every configuration that follows from one set of certificates.
+#[derive(Clone)]
 pub(crate) struct Configs {
     pub answering: Arc<ServerConfig>,
     /// One for each [`Purpose`].
@@ -145,18 +152,12 @@ impl Configs {
             for_sql.identity.as_ref().unwrap_or(own),
         );
         let roots = root_store(roots)?;
-        let server = || ServerConfig::builder_with_provider(PROVIDER.clone());
-        let answering = (server().with_protocol_versions(&[&TLS13])?)
+        let server = ServerConfig::builder_with_provider(PROVIDER.clone());
+        let answering = (server.with_protocol_versions(&[&TLS13])?)
             .with_client_cert_verifier(caller_verifier(roots.clone())?)
             .with_cert_resolver(own.resolver());
-        let public = server().with_safe_default_protocol_versions()?;
-        let https = (public.clone().with_no_client_auth()).with_cert_resolver(shown.resolver());
-        let sql = match for_sql.verifier.clone() {
-            Some(verifier) => {
-                (public.with_client_cert_verifier(verifier)).with_cert_resolver(shown.resolver())
-            }
-            None => https.clone(),
-        };
+        let https = public(shown.resolver(), None, b"http/1.1")?;
+        let sql = public(shown.resolver(), for_sql.verifier.clone(), SQL_PROTOCOL)?;
         let mut calling = ClientConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(&[&TLS13])?
             .dangerous()
@@ -171,15 +172,39 @@ impl Configs {
                 config.alpn_protocols = vec![purpose.protocol().to_vec()];
                 Arc::new(config)
             }),
-            https: finish(https, &[b"http/1.1"]),
+            https,
             sql: SqlServer {
-                config: finish(sql, &[b"postgresql"]),
+                config: sql,
                 end_point: shown.claims.end_point.as_deref().map(Arc::from),
             },
             for_sql,
             expiries,
         })
     }
+
+    /// These configurations, with another judge of SQL clients' certificates.
+    pub fn with_verifier(&self, verifier: Option<Arc<SqlVerifier>>) -> Result<Self, rustls::Error> {
+        let mut configs = self.clone();
+        let shown = self.sql.config.cert_resolver.clone();
+        configs.sql.config = public(shown, verifier.clone(), SQL_PROTOCOL)?;
+        configs.for_sql.verifier = verifier;
+        Ok(configs)
+    }
+}
+
+/// How to answer a client from outside the cluster. Without a `verifier`, it is asked for no certificate.
+fn public(
+    shown: Arc<dyn ResolvesServerCert>,
+    verifier: Option<Arc<SqlVerifier>>,
+    protocol: &[u8],
+) -> Result<Arc<ServerConfig>, rustls::Error> {
+    let builder = ServerConfig::builder_with_provider(PROVIDER.clone());
+    let builder = builder.with_safe_default_protocol_versions()?;
+    let builder = match verifier {
+        Some(verifier) => builder.with_client_cert_verifier(verifier),
+        None => builder.with_no_client_auth(),
+    };
+    Ok(finish(builder.with_cert_resolver(shown), &[protocol]))
 }
 
 /// For each file, the certificate whose end would be felt first. Of the authorities only the node's
@@ -221,7 +246,7 @@ pub(crate) fn root_store(
     Ok(Arc::new(store))
 }
 
-fn caller_verifier(
+pub(crate) fn caller_verifier(
     roots: Arc<RootCertStore>,
 ) -> Result<Arc<dyn ClientCertVerifier>, rustls::Error> {
     let verifier = WebPkiClientVerifier::builder_with_provider(roots, PROVIDER.clone()).build();

@@ -9,16 +9,15 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use rustls::pki_types::ServerName;
-use rustls::server::WebPkiClientVerifier;
-use rustls::server::danger::ClientCertVerifier;
 use time::OffsetDateTime;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::certificate::Claims;
-use crate::config::{Configs, ForSql, Identity, PROVIDER, root_store};
+use crate::config::{Configs, ForSql, Identity};
 use crate::expiry::moment;
 use crate::files::{self, Pair};
 use crate::session::Session;
+use crate::sql_verifier::SqlVerifier;
 use crate::{Error, Expiry, Kind, NODE_LIFETIME, Purpose, SqlServer, Stream};
 
 /// How long a command goes by what it has read from the operator's folder.
@@ -59,7 +58,7 @@ impl Credentials {
             Kind::Node,
             ForSql {
                 identity: read_identity_for_sql(folder)?,
-                verifier: read_client_verifier(folder)?,
+                verifier: SqlVerifier::read(folder)?.map(Arc::new),
             },
         )?;
         Ok(Self::new(Some(folder.to_owned()), issued_lifetime, configs))
@@ -99,18 +98,30 @@ impl Credentials {
         }))
     }
 
-    /// Reads a node's files again, for new connections. If they are unfit, the old ones stay.
+    /// Reads a node's files again, for new connections. If its own certificates are unfit, the old ones stay.
+    /// If the files for SQL clients' certificates are, all of those are refused: any may have been revoked.
     pub fn reload(&self) -> Result<(), Error> {
         let Some(folder) = &self.0.folder else {
             return Ok(());
         };
+        let (verifier, verifier_outcome) = match SqlVerifier::read(folder) {
+            Ok(verifier) => (verifier, Ok(())),
+            Err(error) => (
+                Some(SqlVerifier::default()),
+                Err(Error::RefusingClients(error.into())),
+            ),
+        };
+        // A revocation holds even if the node's own certificate is unfit.
+        let mut for_sql = {
+            let mut configs = lock(&self.0.configs);
+            *configs = Arc::new(configs.with_verifier(verifier.map(Arc::new))?);
+            configs.for_sql.clone()
+        };
         // An unfit certificate for SQL clients must not keep the node's own from being renewed.
-        let mut for_sql = lock(&self.0.configs).for_sql.clone();
-        let outcome = (read_identity_for_sql(folder).map(|it| for_sql.identity = it))
-            .and(read_client_verifier(folder).map(|it| for_sql.verifier = it));
+        let outcome = read_identity_for_sql(folder).map(|it| for_sql.identity = it);
         let configs = load(folder, files::NODE, Kind::Node, for_sql)?;
         *lock(&self.0.configs) = Arc::new(configs);
-        outcome
+        verifier_outcome.and(outcome)
     }
 
     /// Those of the certificates that are in use.
@@ -289,29 +300,6 @@ fn read_identity_for_sql(folder: &Path) -> Result<Option<Identity>, Error> {
     has_one
         .then(|| read_identity(folder, files::SQL))
         .transpose()
-}
-
-/// It lets in a client with no certificate, since only the rules for logins say who needs one.
-fn read_client_verifier(folder: &Path) -> Result<Option<Arc<dyn ClientCertVerifier>>, Error> {
-    let Some(roots) =
-        files::if_present(files::read_certificates(&folder.join(files::CLIENT_ROOTS)))?
-    else {
-        return Ok(None);
-    };
-    let path = folder.join(files::CLIENT_REVOCATIONS);
-    let revocations = files::if_present(files::read_revocations(&path))?;
-    let verifier =
-        WebPkiClientVerifier::builder_with_provider(root_store(&roots)?, PROVIDER.clone())
-            .with_crls(revocations.unwrap_or_default())
-            .allow_unknown_revocation_status()
-            .allow_unauthenticated()
-            .build();
-    verifier.map(Some).map_err(|_| {
-        Error::malformed(
-            &path,
-            "revocation lists of X.509 version 2, each with a number",
-        )
-    })
 }
 
 fn read_identity(folder: &Path, pair: Pair) -> Result<Identity, Error> {

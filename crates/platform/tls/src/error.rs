@@ -26,6 +26,8 @@ pub enum Error {
          use --dir or `ledgerline local env`. A cluster without security needs --insecure"
     )]
     NoCredentials(PathBuf),
+    #[error("every SQL client's certificate is refused, because {0}")]
+    RefusingClients(Box<Self>),
     #[error("the join token is malformed\nhint: copy all of what `ledgerline token` prints")]
     MalformedToken,
     #[error("the join token has expired\nhint: make another: ledgerline token")]

@@ -26,6 +26,7 @@ pub mod fuzz;
 mod operator;
 mod session;
 pub mod sql_client;
+mod sql_verifier;
 mod stream;
 mod token;
 

@@ -229,8 +229,8 @@ async fn check_password(
     }
     let delay = delay?;
     if let Err(reason) = verdict {
-        let from = caller.address;
-        tracing::warn!(target: "audit", role = ?name, %from, reason, "refused a login");
+        let (from, certificate) = (caller.address, caller.certified_name.as_deref());
+        tracing::warn!(target: "audit", role = ?name, %from, certificate, reason, "refused a login");
     }
     if !delay.is_zero() {
         host.sleep(delay).await;

@@ -112,8 +112,8 @@ impl FromStr for Rules {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let mut rules = Vec::new();
-        for (number, line) in (1..).zip(text.lines()) {
-            let rule = fields(line).and_then(|fields| Rule::parse(&fields));
+        for (number, line) in joined_lines(text) {
+            let rule = fields(&line).and_then(|fields| Rule::parse(&fields));
             rules.extend(rule.map_err(|problem| format!("line {number}: {problem}"))?);
         }
         match rules.is_empty() {
@@ -134,6 +134,13 @@ impl Rule {
         let [_, databases, roles, rest @ ..] = fields else {
             return Err(INCOMPLETE.to_owned());
         };
+        // To PostgreSQL, `"all"` is the name of a host.
+        if let Some([address]) = rest.first().map(Vec::as_slice)
+            && address.is_quoted
+            && address.text == "all"
+        {
+            return Err("invalid address \"all\": write it without quotes".to_owned());
+        }
         let rest: Vec<_> = rest.iter().map(|it| single(it)).collect::<Result<_, _>>()?;
         // In PostgreSQL this keyword means physical replication, which nobody may ask for here.
         let databases = (databases.iter()).filter(|it| it.is_quoted || it.text != "replication");
@@ -191,13 +198,19 @@ impl Pattern {
 
 /// Reads `all`, `ADDRESS/BITS` or `ADDRESS MASK`, and returns the fields that follow.
 fn network<'a>(fields: &'a [&'a str]) -> Result<(Option<IpNet>, &'a [&'a str]), String> {
+    // `IpNet`'s own parser would take `010` for ten, which to PostgreSQL is eight. `IpAddr`'s refuses it.
+    let counted = |range: &str| {
+        let (address, bits) = range.split_once('/')?;
+        IpNet::new(address.parse().ok()?, bits.parse().ok()?).ok()
+    };
     let masked = |address: &str, mask: &str| {
-        IpNet::with_netmask(address.parse().ok()?, mask.parse().ok()?).ok()
+        let (address, mask): (IpAddr, IpAddr) = (address.parse().ok()?, mask.parse().ok()?);
+        (IpNet::with_netmask(address, mask).ok()).filter(|_| address.is_ipv4() == mask.is_ipv4())
     };
     match fields {
         [] => Err(INCOMPLETE.to_owned()),
         ["all", rest @ ..] => Ok((None, rest)),
-        [range, rest @ ..] if let Ok(network) = range.parse() => Ok((Some(network), rest)),
+        [range, rest @ ..] if let Some(network) = counted(range) => Ok((Some(network), rest)),
         [address, mask, rest @ ..] if let Some(network) = masked(address, mask) => {
             Ok((Some(network), rest))
         }
@@ -233,6 +246,21 @@ fn single(field: &[Word]) -> Result<&str, String> {
     }
 }
 
+/// Each line with its number. As in PostgreSQL, a backslash at its end joins the next to it, even in a comment.
+fn joined_lines(text: &str) -> Vec<(usize, String)> {
+    let (mut joined, mut is_continued) = (Vec::<(usize, String)>::new(), false);
+    for (number, line) in (1..).zip(text.lines()) {
+        let line = line.trim_end_matches('\r');
+        let part = line.strip_suffix('\\').unwrap_or(line);
+        match joined.last_mut().filter(|_| is_continued) {
+            Some((_, beginning)) => beginning.push_str(part),
+            None => joined.push((number, part.to_owned())),
+        }
+        is_continued = part != line;
+    }
+    joined
+}
+
 /// Splits a line at its blanks, and each field at its commas. A blank may follow a comma.
 fn fields(line: &str) -> Result<Vec<Vec<Word>>, String> {
     let (mut fields, mut field) = (Vec::new(), Vec::new());
@@ -249,7 +277,7 @@ fn fields(line: &str) -> Result<Vec<Vec<Word>>, String> {
                 is_in_quotes = !is_in_quotes;
             }
             ',' if !is_in_quotes => field.extend(word.take()),
-            ' ' | '\t' | '#' if !is_in_quotes => {
+            ' ' | '\t' | '\r' | '#' if !is_in_quotes => {
                 if let Some(word) = word.take() {
                     field.push(word);
                     fields.push(std::mem::take(&mut field));
@@ -305,6 +333,15 @@ mod tests {
     }
 
     #[test]
+    fn a_backslash_joins_the_next_line_to_a_rule_or_a_comment() {
+        let text = "# a \\\r\nhost all all all md5\nlocal all all peer # b \\\nhost all all all md5\n\
+                    host all all \\\n all reject";
+        let Rules(rules) = text.parse().unwrap();
+        let methods = Vec::from_iter(rules.iter().map(|rule| rule.method));
+        assert_eq!(methods, [Method::Reject]);
+    }
+
+    #[test]
     fn a_rule_that_would_not_be_honoured_is_refused_with_its_line() {
         for (line, problem) in [
             ("host all all all trust", "not supported"),
@@ -317,6 +354,9 @@ mod tests {
             ("host all all .example.com reject", "invalid address"),
             ("host all all 10.0.0.1 reject", "invalid address"),
             ("host all all 10.0.0.0/33 reject", "invalid address"),
+            ("host all all 010.0.0.0/8 reject", "invalid address"),
+            ("host all all 10.0.0.0 ff00:: reject", "invalid address"),
+            ("host all all \"all\" md5", "invalid address"),
             ("host all @admins all reject", "not supported"),
             ("host samerole all all reject", "not supported"),
             ("host all all all", "expected TYPE"),

@@ -32,6 +32,10 @@ pub fn keep_in_level_zero(
     database: &Database,
     files: &[(Space, Span)],
 ) -> Result<(), rocksdb::Error> {
+    // A marker is read before it is written, and a read that met the damage would fail the flush.
+    if database.damage.text().is_some() {
+        return Ok(());
+    }
     let stored = database.rocks.live_files()?;
     for (space, span) in files {
         if Layout::of(*space, &stored).could_be_wide(span, database.max_compaction_bytes()) {
@@ -136,6 +140,20 @@ mod tests {
         touch_every_group(&store);
         assert_eq!(files_at(5, database), BTreeSet::new());
         assert!(room_for(2, database).unwrap() < 4 * MIB);
+        assert_no_row_is_lost(&store);
+    }
+
+    #[test]
+    fn a_flush_into_a_damaged_store_places_no_marker() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = loaded_store(&folder);
+        let database = &store.shared.database;
+        TIGHT.apply(database).unwrap();
+        database
+            .damage
+            .consider(&"Corruption: block checksum mismatch");
+        touch_every_group(&store);
+        assert_eq!([0, 5].map(|level| files_at(level, database).len()), [0, 1]);
         assert_no_row_is_lost(&store);
     }
 

@@ -65,11 +65,6 @@ impl Statement {
         (self.general.trim().trim_end_matches(';')).eq_ignore_ascii_case(text)
     }
 
-    /// Its text with parameters in place of its constants, or the beginning of that.
-    pub fn general(&self) -> &str {
-        &self.general
-    }
-
     /// Its text as it was sent, or the beginning of that, unless it may hold a password.
     pub fn with_literals(&self) -> Option<&str> {
         (!self.is_secret).then_some(&self.written)

@@ -80,7 +80,7 @@ async fn statements_are_audited_by_kind_without_their_literals_wherever_they_hid
             "read,write | WITH gone AS (DELETE FROM accounts WHERE $1 = id) SELECT",
             "write | UPDATE | public.accounts",
             "ddl | CREATE TABLE | pg_temp.t",
-            "write | TRUNCATE TABLE | accounts",
+            "write | TRUNCATE TABLE | public.accounts",
         ]
     );
     teller.run(&format!(

@@ -39,6 +39,10 @@ pub struct Setting {
     pub role: Option<Oid>,
     pub name: String,
     pub value: String,
+    /// Whether a superuser is known to have stored it. It is recorded from cluster version 9 on, and only
+    /// for a setting that would otherwise be [in doubt](Self::is_in_doubt).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_by_superuser: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -138,6 +142,12 @@ impl Setting {
     pub fn is_for_audit(variable: &str) -> bool {
         let all = [Self::LOG_STATEMENT, Self::AUDITED_KINDS, Self::LOG_LITERALS];
         all.iter().any(|it| variable.eq_ignore_ascii_case(it))
+    }
+
+    /// Whether it governs the audit log, and may have been stored by an ordinary role before its name was reserved.
+    pub fn is_in_doubt(&self) -> bool {
+        let was_open_to_all = Self::is_for_audit(&self.name) && self.name.contains('.');
+        was_open_to_all && self.role.or(self.database).is_some() && !self.is_by_superuser
     }
 
     /// Whether only a superuser may set `variable`.

@@ -5,6 +5,8 @@
 //!
 //! Nor may one role take all of that room from the others. What it owns may grow only to a multiple of what is then still
 //! free, which is the dynamic threshold of Choudhury and Hahne. A superuser's statements are held to the bound alone.
+//!
+//! Databases, roles and settings count in every database, however little room that has left. So they have a fixed share too.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -21,6 +23,8 @@ use super::Draft;
 const PART_BYTES: usize = 64;
 /// How many times the room that is still free one role's definitions may take.
 const MAX_SHARE_OF_FREE: usize = 7;
+/// Databases, roles and settings together may take one part in this many of each database's room.
+const PARTS_FOR_THE_CLUSTER: usize = 4;
 const HINT: &str = "Drop what is not needed, or give every coordinator more --memory.";
 
 /// The role against whose share an object counts. The cluster's roles and settings have one share together.
@@ -29,6 +33,13 @@ fn holder_of(object: &Object) -> Option<Oid> {
         Object::DefaultAcl(it) => Some(it.role),
         _ => object.owner(),
     }
+}
+
+fn is_in_every_database(object: &Object) -> bool {
+    matches!(
+        object,
+        Object::Database(_) | Object::Role(_) | Object::Setting(_)
+    )
 }
 
 pub fn of_row(row: &[u8]) -> usize {
@@ -50,6 +61,8 @@ pub struct Gain {
     replaced_bytes: usize,
     /// The holders whose shares it must keep to.
     charged: OrdSet<Option<Oid>>,
+    /// Whether it must also keep to the share of what is in every database.
+    charges_the_cluster: bool,
 }
 
 impl Gain {
@@ -83,6 +96,7 @@ impl Gain {
     /// Notes that a role which is no superuser has made `object` heavier.
     pub fn charge(&mut self, object: &Object) {
         self.charged.insert(holder_of(object));
+        self.charges_the_cluster |= is_in_every_database(object);
     }
 
     /// `outcome` gives the committed catalog with the transaction's changes.
@@ -96,17 +110,38 @@ impl Gain {
         let share_bytes = max_bytes
             .saturating_sub(all_bytes)
             .saturating_mul(MAX_SHARE_OF_FREE);
-        if self.charged.is_empty() || self.bytes <= 0 || all_bytes <= share_bytes {
+        let max_cluster_bytes = match self.charges_the_cluster {
+            true => max_bytes / PARTS_FOR_THE_CLUSTER,
+            false => usize::MAX,
+        };
+        if self.charged.is_empty()
+            || self.bytes <= 0 && !self.charges_the_cluster
+            || all_bytes <= share_bytes.min(max_cluster_bytes)
+        {
             return Ok(());
         }
+        let mut cluster_bytes = 0;
         let (outcome, mut held) = (outcome(), BTreeMap::<_, usize>::new());
         let others = (committed.weights()).filter(|(oid, _)| !self.weights.contains_key(oid));
         for (oid, bytes) in others.chain(self.weights.iter().map(|(oid, it)| (*oid, *it))) {
             if let Some(object) = outcome.object(oid) {
                 *held.entry(holder_of(&object)).or_default() += bytes;
+                cluster_bytes += if is_in_every_database(&object) {
+                    bytes
+                } else {
+                    0
+                };
             }
         }
-        if (self.charged.iter()).all(|it| held.get(it).is_none_or(|it| *it <= share_bytes)) {
+        if cluster_bytes > max_cluster_bytes {
+            let message = format!(
+                "databases, roles and settings may take at most {max_cluster_bytes} bytes together, \
+                 unless a superuser adds to them"
+            );
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint(HINT));
+        }
+        let is_within = |holder| held.get(holder).is_none_or(|it| *it <= share_bytes);
+        if self.bytes <= 0 || self.charged.iter().all(is_within) {
             return Ok(());
         }
         let message = format!(
@@ -154,5 +189,38 @@ impl Draft {
     ) -> Result<(), SqlError> {
         let mut gains = self.own.iter().map(|own| &own.gain);
         gains.try_for_each(|it| it.check_shares(committed, || self.over(committed), max_bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use catalog::Setting;
+
+    use super::*;
+
+    /// Whether an ordinary role may store a setting of `bytes`, where a database has room for 4,000.
+    fn may_store(bytes: usize) -> bool {
+        let setting = Object::Setting(Rc::new(Setting {
+            oid: Oid::FIRST_FREE,
+            database: None,
+            role: None,
+            name: "app.note".to_owned(),
+            value: String::new(),
+            is_by_superuser: false,
+        }));
+        let (committed, mut gain) = (Catalog::new(catalog::Database::LEDGERLINE), Gain::default());
+        let row = Change::Put(Some(vec![b' '; bytes].into()));
+        gain.note(&committed, setting.oid(), &row);
+        gain.charge(&setting);
+        let mut outcome = committed.clone();
+        outcome.put(setting);
+        gain.check_shares(&committed, || outcome.into(), 4000)
+            .is_ok()
+    }
+
+    #[test]
+    fn what_counts_in_every_database_takes_at_most_a_quarter_of_its_room() {
+        assert!(may_store(1000));
+        assert!(!may_store(1001));
     }
 }

@@ -17,7 +17,7 @@
 use std::rc::Rc;
 
 use base::Instant;
-use catalog::{Actor, Catalog, Extent, Object, Oid, Permit, Privileges, Use};
+use catalog::{Actor, Catalog, Extent, Needs, Object, Oid, Permit, Privileges, Use};
 use catalog_store::{Admission, Catalogs, PRIVILEGE_LEASE};
 use coordinator::{CatalogEpoch, Isolation, Transaction, Txn};
 use types::{Provenance, SqlError, SqlState};
@@ -260,16 +260,35 @@ impl SessionState {
         }
     }
 
+    /// For a write that needs no privilege on any object. Its commit still needs the session's roles, and `CONNECT`.
+    pub(crate) fn rely_on_connection(&self) {
+        if let Some(judge) = self.clearance.borrow().judge.clone() {
+            let permit = Permit::new(self.variables.actor(), Needs::default(), judge);
+            self.draft.borrow_mut().rely_on(&permit);
+        }
+    }
+
     /// Readies an error for the client: logs it if it is a refusal, and leaves out any detail that
     /// shows values which the current role may not read.
     pub(crate) fn review(&self, error: &mut SqlError) {
         if error.state == SqlState::INSUFFICIENT_PRIVILEGE {
             let role = self.variables.name_of(self.variables.actor().current);
             let (user, database) = (&self.login.name, &self.database);
-            let (connection, reason) = (self.connection_id, &error.message);
+            // A routine's own message may hold any values.
+            let innermost = error.context.as_deref().and_then(|it| it.lines().next());
+            let reason = match innermost {
+                Some(place) if place.ends_with(" at RAISE") => place,
+                _ => &error.message,
+            };
+            let connection = self.connection_id;
             tracing::warn!(target: "audit", ?user, ?role, ?database, connection, ?reason, "refused");
         }
         self.hide_unreadable(error);
+    }
+
+    /// Fails if the temporary objects in `own`, the session's catalog, might lend it rights that it has lost.
+    pub(crate) fn check_temporary_owners(&self, own: &Rc<Catalog>) -> Result<(), SqlError> {
+        (self.temporary_owners).check(self.login.oid, own, &self.judge_or(own))
     }
 
     /// The second half of that alone, for an error that a routine may catch.

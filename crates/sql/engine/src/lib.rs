@@ -37,6 +37,7 @@ mod route;
 mod session;
 mod statistics;
 mod template_check;
+mod temporary_owners;
 mod track_record;
 mod unsolicited;
 mod variables;

@@ -10,7 +10,7 @@
 
 use std::fmt::Write;
 
-use parser::TokenKind;
+use parser::{TokenKind, Wording};
 use smallvec::SmallVec;
 use types::{Type, Value};
 
@@ -48,8 +48,7 @@ pub fn lift(mut text: &str) -> Option<Vec<Lifted<'_>>> {
         let statement = first_statement(text)?;
         text = text.get(statement.original.len() + 1..).unwrap_or("");
         // A shape is shown by its own words, so it must not lose the one that hides its constants.
-        let mut strings = statement.literals.iter().filter_map(Value::as_text);
-        if strings.any(parser::Wording::is_secret) {
+        if Wording::is_secret(statement.original) && !Wording::is_secret(&statement.shape) {
             return None;
         }
         if !statement.shape.trim_ascii().is_empty() {
@@ -260,6 +259,14 @@ mod tests {
         assert_eq!(shapes(text), ["DELETE FROM t WHERE a = $1 [1]"]);
         let nested = "DELETE FROM t WHERE a = /* /* 2 */ 3 */ 1";
         assert_eq!(shapes(nested), ["DELETE FROM t WHERE a = $1 [1]"]);
+    }
+
+    #[test]
+    fn nothing_is_lifted_if_the_shape_would_lose_the_word_that_makes_it_secret() {
+        for ending in ["AND b = 'password'", "/* password */", "; -- password"] {
+            assert!(lift(&format!("DELETE FROM t WHERE a = 1 {ending}")).is_none());
+        }
+        assert!(lift("UPDATE t SET password = 'a'").is_some());
     }
 
     #[test]

@@ -12,7 +12,7 @@ use crate::track_record::TrackRecord;
 use crate::{Charge, Memory, Origin};
 use binder::Inference;
 use parser::ast::Statement;
-use parser::{Census, Wording, is_inflated, parse};
+use parser::{Census, Wording, is_inflated, parse, parse_with_wordings};
 use planner::Plan;
 
 /// The cache holds two generations, each of about this fraction of the coordinator's memory.
@@ -32,7 +32,8 @@ pub struct Prepared {
     pub(crate) plans: Rc<SharedCell<Plans>>,
     pub(crate) track_record: Rc<TrackRecord>,
     pub(crate) counted: Rc<stats::Statement>,
-    pub(crate) audited: crate::audit::Text,
+    /// Its text as the audit log shows it.
+    pub(crate) audited: Rc<str>,
     /// The same for its runs before it had a snapshot.
     pub(crate) early_record: TrackRecord,
     /// The address of the tailored plan that it last ran.
@@ -142,7 +143,8 @@ impl StatementCache {
         declared: &[Option<Type>],
     ) -> Option<Result<Script, SqlError>> {
         let key = (text.to_owned(), declared.to_vec(), Inference::FirstUse);
-        self.get_or_parse(key, text, parse).transpose()
+        self.get_or_parse(key, text, parse_with_wordings)
+            .transpose()
     }
 
     /// What [`prepare`](Self::prepare) has given lately. This parses nothing, so it needs little stack.
@@ -164,7 +166,7 @@ impl StatementCache {
             // The grammar allows a parameter in a few places where it allows no literal.
             parse(original)?;
             // A shape that does not parse is remembered too, as an empty script.
-            Ok(parse(shape).unwrap_or_default())
+            Ok(parse_with_wordings(shape).unwrap_or_default())
         };
         let key = (lifted.shape, lifted.declared, Inference::EachUse);
         let script = self.get_or_parse(key, original, parse_shape).ok()??;
@@ -176,7 +178,7 @@ impl StatementCache {
         &mut self,
         key: Key,
         original: &str,
-        parse: impl FnOnce(&str) -> Result<Vec<Statement>, SqlError>,
+        parse: impl FnOnce(&str) -> Result<(Vec<Statement>, Vec<Wording>), SqlError>,
     ) -> Result<Option<Script>, SqlError> {
         if let Some(script) = self.young.get(&key) {
             return Ok(Some(script.clone()));
@@ -186,9 +188,8 @@ impl StatementCache {
             Some(script) => script,
             None if is_inflated(original) => return Ok(None),
             None => {
-                let (statements, mut charge) = (parse(text)?, self.memory.charge());
+                let ((statements, wordings), mut charge) = (parse(text)?, self.memory.charge());
                 charge.try_set(kept_bytes(text, Census::of(text), &statements, declared))?;
-                let wordings = Wording::of_each(text, statements.len());
                 script(statements, wordings, declared, *inference, charge)
             }
         };
@@ -218,7 +219,6 @@ pub fn script(
         // A query's long text is mostly data, and is not worth a copy.
         let is_kept = text.whole.len() <= MAX_KEPT_QUERY_BYTES
             || matches!(statement, Statement::Definition(_) | Statement::Do(_));
-        let audited = crate::audit::Text::of(&text);
         let mut counted =
             stats::Statement::new(text.written, text.general, text.fingerprint, text.is_secret);
         counted.whole = is_kept.then_some(text.whole);
@@ -229,7 +229,7 @@ pub fn script(
             plans: Rc::default(),
             track_record: Rc::default(),
             counted: counted.into(),
-            audited,
+            audited: text.bare.into(),
             early_record: TrackRecord::default(),
             last_plan: 0.into(),
             charge: charge.clone(),

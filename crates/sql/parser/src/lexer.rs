@@ -1,7 +1,7 @@
 //! Finds where the tokens of SQL text end, without keeping or decoding them.
 //!
 //! PostgreSQL's own grammar does the real parsing. This lexer serves whatever must look at a text more
-//! cheaply: to weigh it, to hide its secrets, or to lift out its literals. It follows PostgreSQL's exactly
+//! cheaply: to weigh it, or to lift out its literals. It follows PostgreSQL's exactly
 //! in where quotes and comments end, and takes each mark of punctuation for a token by itself.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

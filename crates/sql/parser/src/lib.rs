@@ -22,7 +22,7 @@ pub use parse::spelling::{
 pub use parse::{
     MAX_NESTING, as_it_was_meant, copied_bytes, is_inflated, may_name_its_database, parse,
     parse_expression, parse_plpgsql, parse_standard_body, parse_stored, parse_type_name,
-    without_database,
+    parse_with_wordings, without_database,
 };
 pub use print::{Printer, Reviser};
 pub use tokens::Census;

@@ -1,12 +1,14 @@
-//! A statement's text as the statistics show it, and the fingerprint by which they group it.
+//! A statement's text as the statistics and the audit log show it, and the fingerprint by which they group it.
+//!
+//! Its tokens come from the scanner that the grammar reads, and its bounds from the grammar itself. So no
+//! text can be shown as one statement and run as another.
 
 use std::fmt::Write;
 use std::ops::Range;
 use std::sync::Arc;
 
+use pg_query::protobuf::{ScanToken, Token};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-use crate::lexer::token_length;
 
 /// As PostgreSQL's `track_activity_query_size` is by default.
 const MAX_WRITTEN_BYTES: usize = 1024;
@@ -18,10 +20,10 @@ pub struct Wording {
     pub written: String,
     /// All that was sent, with any other statements.
     pub whole: Arc<str>,
-    /// Where the statement lies in `whole`, if `general` may be only its beginning.
-    pub overlong: Option<Range<usize>>,
-    /// With a parameter in place of each constant.
+    /// With a parameter in place of each constant, or the beginning of that.
     pub general: String,
+    /// All of it, however long, without its constants and its comments. The audit log shows this.
+    pub bare: String,
     /// The same for all texts that differ only in constants, spacing, comments and the case of words.
     pub fingerprint: u64,
     /// Whether no constant may be shown of any statement of this shape.
@@ -30,7 +32,7 @@ pub struct Wording {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
-    Blank,
+    Comment,
     Constant,
     Parameter,
     Other,
@@ -65,32 +67,33 @@ impl Place {
 }
 
 impl Wording {
-    /// One for each of the `count` statements that `text` was found to hold.
-    pub fn of_each(text: &str, count: usize) -> Vec<Self> {
-        let (mut pieces, mut start, mut end, mut is_empty) = (Vec::new(), 0, 0, true);
-        for (token, kind) in tokens(text) {
-            end += token.len();
-            is_empty &= kind == Kind::Blank || token == ";";
-            if token == ";" || end == text.len() {
-                pieces.extend((!is_empty).then_some(start..end));
-                (start, is_empty) = (end, true);
-            }
-        }
-        let whole = Arc::<str>::from(text);
-        let of = |piece: Range<usize>| {
-            let wording = Self::of(&text[piece.clone()]);
-            let is_clipped = wording.general.len() + size_of::<char>() > MAX_GENERAL_BYTES;
-            Self {
-                whole: whole.clone(),
-                overlong: is_clipped.then_some(piece),
-                ..wording
-            }
+    /// One for each statement of `text`. The grammar has found those at `places`, and the scanner has found `tokens`.
+    /// `whole` is what the client sent, of which `text` may be another spelling.
+    pub(crate) fn of_each(
+        whole: &str,
+        text: &str,
+        tokens: &[ScanToken],
+        places: &[Range<usize>],
+    ) -> Vec<Self> {
+        let whole = Arc::<str>::from(whole);
+        let is_semicolon = |token: &ScanToken| token.token() == Token::Ascii59;
+        let first_from = |offset| tokens.partition_point(|token| span(token).start < offset);
+        let wording = |(number, place): (usize, &Range<usize>)| {
+            // The comments before a statement belong to it, and so does the semicolon after it.
+            let earlier = &tokens[..first_from(place.start)];
+            let first = earlier
+                .iter()
+                .rposition(is_semicolon)
+                .map_or(0, |at| at + 1);
+            let end = first_from(place.end);
+            let has_semicolon = tokens.get(end).is_some_and(is_semicolon);
+            let own = &tokens[first..end + usize::from(has_semicolon)];
+            // A tracer may put its comment after the last semicolon.
+            let is_last = number + 1 == places.len();
+            let sent = span(&own[0]).start..if is_last { text.len() } else { place.end };
+            Self::of(text, own, Self::is_secret(&text[sent]), whole.clone())
         };
-        match pieces.len() == count {
-            true => pieces.into_iter().map(of).collect(),
-            // Some statement has semicolons of its own.
-            false => vec![of(0..text.len()); count],
-        }
+        places.iter().enumerate().map(wording).collect()
     }
 
     /// Whether no view or log may show the constants of `text`. The word that forbids that counts
@@ -101,102 +104,148 @@ impl Wording {
         text.as_bytes().windows(WORD.len()).any(is_word)
     }
 
-    /// All of a statement, however long, without its constants and its comments.
-    pub fn for_audit(text: &str) -> String {
-        let mut bare = String::new();
-        for (token, kind) in tokens(&Self::within(text, usize::MAX).general) {
-            match kind {
-                Kind::Blank if bare.is_empty() || bare.ends_with(' ') => {}
-                Kind::Blank => bare.push(' '),
-                _ => bare.push_str(token),
-            }
-        }
-        bare.trim_end().to_owned()
-    }
-
-    fn of(text: &str) -> Self {
-        Self::within(text, MAX_GENERAL_BYTES)
-    }
-
-    fn within(text: &str, max_general_bytes: usize) -> Self {
-        let text = text.trim_ascii();
-        let numbers = tokens(text).filter(|it| it.1 == Kind::Parameter);
-        let numbers = numbers.filter_map(|(token, _)| token[1..].parse::<u32>().ok());
+    /// The statement that consists of `tokens`, which are some of those of `text`.
+    fn of(text: &str, tokens: &[ScanToken], is_secret: bool, whole: Arc<str>) -> Self {
+        let (first, last) = (&tokens[0], &tokens[tokens.len() - 1]);
+        let sent = &text[span(first).start..span(last).end];
+        let tokens = &tokens[..tokens.len() - usize::from(last.token() == Token::Ascii59)];
+        let parameters = tokens.iter().filter(|it| it.token() == Token::Param);
+        let numbers = parameters.filter_map(|it| text[span(it)][1..].parse::<u32>().ok());
         let mut last_number = u64::from(numbers.max().unwrap_or(0));
-        let (mut general, mut folded, mut fingerprint) = (String::new(), String::new(), 0);
-        let is_secret = Self::is_secret(text);
-        let mut place = Place::Start;
-        for (token, mut kind) in tokens(text.strip_suffix(';').unwrap_or(text)) {
+        let (mut general, mut bare, mut parameter) = (String::new(), String::new(), String::new());
+        let (mut fingerprint, mut place, mut end) = (0, Place::Start, span(first).start);
+        let mut follows_comment = false;
+        for token in tokens {
+            let (mut kind, mut shown) = (Kind::of(token), &text[span(token)]);
+            let gap = &text[end..span(token).start];
+            end = span(token).end;
             if is_secret && kind == Kind::Other {
-                if place == Place::Value && ![";", ","].contains(&token) {
+                if place == Place::Value && ![";", ","].contains(&shown) {
                     kind = Kind::Constant;
                 }
-                place = place.after(token);
+                place = place.after(shown);
             }
-            if general.len() < max_general_bytes && kind == Kind::Constant {
+            if kind == Kind::Constant {
                 last_number += 1;
-                write!(general, "${last_number}").expect("a string has room");
-            } else if general.len() < max_general_bytes {
+                parameter.clear();
+                write!(parameter, "${last_number}").expect("a string has room");
+                shown = &parameter;
+            }
+            if general.len() < MAX_GENERAL_BYTES {
                 // A comment may hold an earlier form of the statement.
-                let is_hidden = is_secret && kind == Kind::Blank && token.len() > 1;
-                general.push_str(if is_hidden {
-                    " "
-                } else {
-                    clipped(token, max_general_bytes)
-                });
+                let is_hidden = is_secret && kind == Kind::Comment;
+                general.push_str(clipped(gap, MAX_GENERAL_BYTES));
+                general.push_str(clipped(
+                    if is_hidden { " " } else { shown },
+                    MAX_GENERAL_BYTES,
+                ));
             }
-            match kind {
-                Kind::Blank => continue,
-                Kind::Constant | Kind::Parameter => "$".clone_into(&mut folded),
-                Kind::Other => token.clone_into(&mut folded),
+            if kind != Kind::Comment {
+                let would_join = bare.ends_with(is_in_word) && shown.starts_with(is_in_word);
+                if !bare.is_empty() && (follows_comment || would_join || !gap.is_empty()) {
+                    bare.push(' ');
+                }
+                bare.push_str(shown);
+                fingerprint =
+                    fingerprinted(if kind == Kind::Other { shown } else { "$" }, fingerprint);
             }
-            if !token.starts_with('"') {
-                folded.make_ascii_lowercase();
-            }
-
-            fingerprint = xxh3_64_with_seed(folded.as_bytes(), fingerprint);
+            follows_comment = kind == Kind::Comment;
         }
         Self {
-            written: clipped(if is_secret { &general } else { text }, MAX_WRITTEN_BYTES).to_owned(),
-            whole: Arc::default(),
-            overlong: None,
-            general: clipped(&general, max_general_bytes).to_owned(),
+            written: clipped(if is_secret { &general } else { sent }, MAX_WRITTEN_BYTES).to_owned(),
+            whole,
+            general: clipped(&general, MAX_GENERAL_BYTES).to_owned(),
+            bare,
             fingerprint,
             is_secret,
         }
     }
 }
 
+impl Kind {
+    fn of(token: &ScanToken) -> Self {
+        use Token::{Bconst, Fconst, Iconst, Sconst, Usconst, Xconst};
+        match token.token() {
+            Token::SqlComment | Token::CComment => Self::Comment,
+            Iconst | Fconst | Sconst | Usconst | Bconst | Xconst => Self::Constant,
+            Token::Param => Self::Parameter,
+            _ => Self::Other,
+        }
+    }
+}
+
+fn span(token: &ScanToken) -> Range<usize> {
+    token.start as usize..token.end as usize
+}
+
 fn clipped(text: &str, most_bytes: usize) -> &str {
     &text[..text.floor_char_boundary(most_bytes)]
 }
 
-/// What this lexer cannot follow counts as one constant, and so is never shown as if it held none.
-fn tokens(mut rest: &str) -> impl Iterator<Item = (&str, Kind)> {
-    std::iter::from_fn(move || {
-        let length = (!rest.is_empty()).then(|| token_length(rest.as_bytes()))?;
-        let token;
-        (token, rest) = rest.split_at(rest.ceil_char_boundary(length.unwrap_or(usize::MAX)));
-        let kind = match token.as_bytes() {
-            _ if length.is_none() => Kind::Constant,
-            [b'-', b'-', ..] | [b'/', b'*', ..] | [..=b' '] => Kind::Blank,
-            [b'$', b'0'..=b'9', ..] => Kind::Parameter,
-            [b'"', ..] => Kind::Other,
-            [b'0'..=b'9' | b'\'', ..] | [_, b'\'', ..] | [b'$', _, ..] => Kind::Constant,
-            _ => Kind::Other,
-        };
-        Some((token, kind))
-    })
+fn is_in_word(character: char) -> bool {
+    character.is_ascii_alphanumeric() || "_$".contains(character) || !character.is_ascii()
+}
+
+/// Adds `token` to a fingerprint. An operator is added mark by mark, so that `queryid` is the same in every release.
+fn fingerprinted(token: &str, fingerprint: u64) -> u64 {
+    if token.ends_with('"') {
+        xxh3_64_with_seed(token.as_bytes(), fingerprint)
+    } else if token.starts_with(is_in_word) {
+        xxh3_64_with_seed(token.to_ascii_lowercase().as_bytes(), fingerprint)
+    } else {
+        (token.bytes()).fold(fingerprint, |seed, mark| xxh3_64_with_seed(&[mark], seed))
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn wordings(text: &str) -> Vec<Wording> {
+        crate::parse_with_wordings(text).unwrap().1
+    }
+
+    fn bare(text: &str) -> Vec<String> {
+        wordings(text).into_iter().map(|it| it.bare).collect()
+    }
+
+    #[test]
+    fn no_form_of_constant_hides_what_follows_it_or_shows_a_part_of_itself() {
+        for constant in [
+            "E'7' -- 7\n",
+            "E'7'\n'\\'7' -- 7\n '7'",
+            "'7' -- ;\n '7'",
+            "U&'7'",
+            "x'7'\n'7'",
+            "$a$7$$;$a$",
+            "7_777",
+            "0x7_7",
+            "7.7e+7",
+            ".7",
+            "7.",
+        ] {
+            let text = format!("SELECT {constant}; /* 7 */ DELETE FROM t WHERE a<>{constant}");
+            assert_eq!(
+                bare(&text),
+                ["SELECT $1", "DELETE FROM t WHERE a<>$1"],
+                "{text}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_statement_with_semicolons_of_its_own_is_told_from_its_neighbours() {
+        let routine = "CREATE FUNCTION f() RETURNS int BEGIN ATOMIC SELECT a; SELECT b; END";
+        assert_eq!(
+            bare(&format!(";TABLE t;;{routine};TABLE u;")),
+            ["TABLE t", routine, "TABLE u"]
+        );
+    }
+
     #[test]
     fn statements_that_differ_only_in_constants_and_layout_share_a_fingerprint() {
         let text = "UPDATE t SET n = 1.5 WHERE a = 'x;' AND b = $1;; update t /* ; */ set n=$$y$$ where A=E'\\'' and b=7; UPDATE \"T\" SET n = 1 WHERE a = 2 AND b = 3";
-        let [first, second, third] = &Wording::of_each(text, 3)[..] else {
+        let [first, second, third] = &wordings(text)[..] else {
             panic!("there are three");
         };
         assert_eq!(
@@ -210,7 +259,7 @@ mod tests {
 
     #[test]
     fn only_the_value_of_a_secret_variable_is_taken_for_a_constant() {
-        let shown = |text| Wording::of(text).written;
+        let shown = |text| wordings(text).remove(0).written;
         assert_eq!(shown("SET app.password TO a"), "SET app.password TO $1");
         for text in ["SET search_path = a", "UPDATE t SET password = other"] {
             assert_eq!(shown(text), text);
@@ -220,7 +269,7 @@ mod tests {
     #[test]
     fn a_password_is_never_shown() {
         assert_eq!(
-            Wording::of("ALTER ROLE r Password 'sesame'").written,
+            wordings("ALTER ROLE r Password 'sesame'")[0].written,
             "ALTER ROLE r Password $1"
         );
         for text in [
@@ -230,6 +279,7 @@ mod tests {
             "UPDATE t SET new_password = 'sesame'",
             "SELECT format('ALTER ROLE r PASSWORD %L', 'sesame')",
             "ALTER ROLE r /* PASSWORD 'sesame' */ NOLOGIN",
+            "UPDATE t SET secret = 'sesame'; /* reset_password */",
             "SET app.password = sesame",
             "set local app.password to open, \"sesame\"",
             "SET app.password=U&\"sesame\"",
@@ -238,7 +288,7 @@ mod tests {
         ] {
             let Wording {
                 written, general, ..
-            } = Wording::of(text);
+            } = wordings(text).remove(0);
             assert!(!(written + &general).contains("sesame"), "{text}");
         }
     }

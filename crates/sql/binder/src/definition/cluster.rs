@@ -99,13 +99,26 @@ impl Editor<'_> {
             self.check_setting_can_be_stored(name)?;
             let (name, value) = (self.given.accept_setting)(name, values)?;
             let oid = self.new_oid();
-            self.put(Setting {
+            let mut setting = Setting {
                 oid,
                 database,
                 role,
                 name,
                 value,
-            });
+                is_by_superuser: false,
+            };
+            if setting.is_in_doubt() {
+                setting.is_by_superuser =
+                    is_superuser && self.names.cluster_version >= base::ClusterVersion::V9;
+            }
+            if setting.is_in_doubt() {
+                self.notices.push(format!(
+                    "\"{}\" can only add statements to the audit log, or hide literals, \
+                     until it is set again after the upgrade is finalized",
+                    setting.name
+                ));
+            }
+            self.put(setting);
             self.bound_settings(database, role)?;
         }
         Ok(())

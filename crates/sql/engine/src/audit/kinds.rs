@@ -79,7 +79,7 @@ impl Kinds {
         }
     }
 
-    fn of_definition(definition: &Definition) -> Self {
+    pub fn of_definition(definition: &Definition) -> Self {
         match &definition.command {
             Command::Truncate(_) => Self::WRITE,
             Command::Lock(_) | Command::DiscardTemporary => Self::MISC,

@@ -1,41 +1,35 @@
 //! The audit log of statements, as `log_statement` and `pgaudit.log` ask for it.
 //!
 //! A statement is logged before it can take effect, so a coordinator that dies leaves no commit unlogged.
-//! There are three ways in, and each costs a session that is not audited one test of a byte:
+//! There are four ways in, and each costs a session that is not audited one test of a byte:
 //!
 //! | statement | is logged by | when |
 //! |---|---|---|
 //! | a client's | `Session::note_begun` | before it runs |
 //! | a client's that follows a template | `Session::commit_pipeline` | before its commit is sent, since until then it may be given up |
 //! | one in a routine or a trigger | `Nest::run` | before it runs. An audited session's calls follow no templates |
+//! | a definition in a routine or a trigger | `Executor::define` | once it is bound, and before it changes anything |
 //!
 //! [`stats::Activity::is_first_run`] keeps an unseen retry from logging its statements again.
 
 mod kinds;
+mod stored_settings;
 
-use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
-use std::ops::Range;
 use std::rc::Rc;
-use std::sync::Arc;
 
-use catalog::Use;
-use parser::Wording;
+use binder::definition::Claim;
+use catalog::{Catalog, Oid, Use};
+use catalog_store::Settled;
 use parser::ast::Statement;
 use parser::ast::definition::{Command, Definition};
 use planner::Plan;
 use types::Value;
 
 pub use self::kinds::Kinds;
+pub use self::stored_settings::heeded;
 use crate::{Origin, Prepared, SessionState};
-
-/// A statement's text as the log shows it, which is worked out when it is first audited.
-pub struct Text {
-    /// Its source, if the statistics keep only a part. Padding must not push a statement out of the log.
-    overlong: Option<(Arc<str>, Range<usize>)>,
-    bare: OnceCell<Rc<str>>,
-}
 
 /// One line of the log, but for who the session is.
 #[derive(Hash)]
@@ -50,34 +44,23 @@ pub struct Entry {
     objects: Option<String>,
 }
 
-impl Text {
-    pub fn of(wording: &Wording) -> Self {
-        Self {
-            overlong: (wording.overlong.clone()).map(|place| (wording.whole.clone(), place)),
-            bare: OnceCell::new(),
-        }
-    }
-
-    fn bare(&self, counted: &stats::Statement) -> Rc<str> {
-        let source = match &self.overlong {
-            Some((whole, place)) => &whole[place.clone()],
-            None => counted.general(),
-        };
-        self.bare
-            .get_or_init(|| Wording::for_audit(source).into())
-            .clone()
-    }
-}
-
 impl SessionState {
     pub(crate) fn is_audited(&self) -> bool {
         !self.variables.audited().is_empty()
     }
 
-    /// The kinds of `statement`, if it is to be logged. One that could change who is audited always is.
+    /// The kinds of `statement`, if it is to be logged.
     fn audited_kinds(&self, statement: &Statement) -> Option<Kinds> {
-        let kinds = Kinds::of(statement);
-        let configures = matches!(statement, Statement::Definition(it) if matches!(it.command, Command::Configure(_)));
+        match statement {
+            Statement::Definition(definition) => self.audited_kinds_of_definition(definition),
+            _ => Some(Kinds::of(statement)).filter(|it| self.variables.audited().intersects(*it)),
+        }
+    }
+
+    /// The kinds of `definition`, if it is to be logged. One that could change who is audited always is.
+    fn audited_kinds_of_definition(&self, definition: &Definition) -> Option<Kinds> {
+        let kinds = Kinds::of_definition(definition);
+        let configures = matches!(definition.command, Command::Configure(_));
         (configures || self.variables.audited().intersects(kinds)).then_some(kinds)
     }
 
@@ -102,7 +85,7 @@ impl SessionState {
     ) -> Option<Entry> {
         let mut entry = Entry {
             kinds: self.audited_kinds(prepared.statement())?,
-            statement: prepared.audited.bare(&prepared.counted),
+            statement: prepared.audited.clone(),
             original: None,
             parameters: None,
             objects: None,
@@ -132,7 +115,7 @@ impl SessionState {
             return;
         };
         let (command, objects) = match statement {
-            Statement::Definition(definition) => (definition.tag, targets(definition)),
+            Statement::Definition(_) => return,
             Statement::Call(_) => ("CALL", Vec::new()),
             Statement::Do(_) => ("DO", Vec::new()),
             _ if kinds.contains(Kinds::READ) => ("SELECT", relations(plan)),
@@ -143,14 +126,43 @@ impl SessionState {
         };
         // Each expression of PL/pgSQL is a query.
         if kinds != Kinds::READ || !objects.is_empty() {
-            self.audit(&Entry {
-                kinds,
-                statement: command.into(),
-                original: None,
-                parameters: None,
-                objects: Some(objects.join(", ")),
-            });
+            self.audit_objects(kinds, command, &objects);
         }
+    }
+
+    /// Logs a definition, if an audited session's routine runs it. `settled` is `None` if it could not be bound.
+    pub(crate) fn audit_if_nested(&self, definition: &Definition, settled: Option<&Settled>) {
+        if self.is_audited()
+            && !self.calls.is_at_top()
+            && let Some(kinds) = self.audited_kinds_of_definition(definition)
+        {
+            let objects = settled.map(|it| objects_of(definition, it));
+            self.audit_objects(kinds, definition.tag, &objects.unwrap_or_default());
+        }
+    }
+
+    /// Logs the query that fills a table or a materialized view, if an audited session's routine defines that.
+    pub(crate) fn audit_filling_if_nested(&self, plan: &Plan) {
+        let kinds = match plan.written.is_empty() {
+            true => Kinds::READ,
+            false => Kinds::READ | Kinds::WRITE,
+        };
+        if self.variables.audited().intersects(kinds) && !self.calls.is_at_top() {
+            let objects = relations(plan);
+            if !objects.is_empty() {
+                self.audit_objects(kinds, "SELECT", &objects);
+            }
+        }
+    }
+
+    fn audit_objects(&self, kinds: Kinds, command: &str, objects: &[String]) {
+        self.audit(&Entry {
+            kinds,
+            statement: command.into(),
+            original: None,
+            parameters: None,
+            objects: Some(objects.join(", ")),
+        });
     }
 
     #[cold]
@@ -186,32 +198,42 @@ fn relations(plan: &Plan) -> Vec<String> {
         .uses
         .iter()
         .filter_map(|need| match need.what {
-            Use::Object(oid, ..) => {
-                let relation = catalog.relation(oid)?;
-                Some(format!(
-                    "{}.{}",
-                    catalog.schema(relation.schema())?.name,
-                    relation.name()
-                ))
-            }
+            Use::Object(oid, ..) => catalog.relation(oid).and_then(|_| name_of(oid, catalog)),
             Use::Reserved(name, _) => Some(name.to_owned()),
             Use::OwnersRights { .. } | Use::Unpopulated(_) => None,
         });
     Vec::from_iter(BTreeSet::from_iter(names))
 }
 
-/// What a definition creates, changes or drops, as it names them. A change of privileges has a line of its own.
-fn targets(definition: &Definition) -> Vec<String> {
-    let names = match &definition.command {
-        Command::Drop(it) => &it.names[..],
-        Command::Truncate(it) => &it.tables,
-        Command::Alter(it) => std::slice::from_ref(&it.name),
-        Command::CreateTable(it) => std::slice::from_ref(&it.name),
-        Command::CreateView(it) => std::slice::from_ref(&it.name),
-        Command::CreateMaterializedView(it) => std::slice::from_ref(&it.view.name),
-        Command::CreateSequence(it) => std::slice::from_ref(&it.name),
-        Command::Configure(it) => return Vec::from_iter(it.variable.clone()),
-        _ => &[],
+/// What a definition creates, changes or drops, by its old name and its new, and the relations that it locks or uses.
+fn objects_of(definition: &Definition, settled: &Settled) -> Vec<String> {
+    let (before, alteration) = (&settled.before, &settled.alteration);
+    let used = alteration.claims.keys().filter_map(|claim| match claim {
+        Claim::Object(oid) => before.relation(*oid).map(|_| *oid),
+        Claim::Name(..) | Claim::Gates(_) => None,
+    });
+    // The session's temporary schema is made along with its first object.
+    let is_incidental = |oid: &Oid| oid.is_temporary() && alteration.catalog.schema(*oid).is_some();
+    let changed = alteration.changed.iter().copied();
+    let oids = changed.filter(|oid| !is_incidental(oid)).chain(used);
+    let names = oids.flat_map(|oid| [before, &alteration.catalog].map(|it| name_of(oid, it)));
+    let mut names = BTreeSet::from_iter(names.flatten());
+    // A variable is named even if it is given the value that it had.
+    if let Command::Configure(configure) = &definition.command {
+        names.extend(configure.variable.clone());
+    }
+    Vec::from_iter(names)
+}
+
+/// The name of an object or an index, after that of its schema if it has one.
+fn name_of(oid: Oid, catalog: &Catalog) -> Option<String> {
+    let (schema, name) = match catalog.relation(oid) {
+        Some(relation) => (Some(relation.schema()), relation.name().to_owned()),
+        None => (catalog.object(oid)).map(|it| (it.schema(), it.name().to_owned()))?,
     };
-    names.iter().map(ToString::to_string).collect()
+    match schema.and_then(|it| catalog.schema(it)) {
+        _ if name.is_empty() => None,
+        Some(schema) => Some(format!("{}.{name}", schema.name)),
+        None => Some(name),
+    }
 }

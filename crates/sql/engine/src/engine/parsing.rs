@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use binder::Inference;
-use parser::{Census, Wording, copied_bytes, parse};
+use parser::{Census, copied_bytes, parse_with_wordings};
 use types::{SqlError, Type};
 
 use super::Engine;
@@ -105,9 +105,9 @@ impl Engine {
         // The job shares the room, since the grammar runs on even if its caller has gone.
         let (room, copy) = (Arc::new(room), text.clone());
         let shared = room.clone();
-        let read = move || parse(&copy).map(|it| (Wording::of_each(&copy, it.len()), it));
+        let read = move || parse_with_wordings(&copy);
         let parsing = (self.host).compute(u64::MAX, move || (read(), shared.clone()));
-        let (wordings, statements) = parsing.await?.0?;
+        let (statements, wordings) = parsing.await?.0?;
         let bytes = kept_bytes(&text, census, &statements, declared);
         // What it keeps comes out of the room that it had, so it cannot lose that to another.
         let mut charge = self.memory().charge();

@@ -115,10 +115,11 @@ impl Executor {
         txn: &dyn Txn,
     ) -> Result<(), Failure> {
         session_state.refuse_permanent_writes_if_read_only(plan)?;
-        match catalog_store::uses_temporary(plan) {
-            true => (self.catalogs.confirm_temporary(&session_state.draft, txn)).await,
-            false => Ok(()),
+        if !catalog_store::uses_temporary(plan) {
+            return Ok(());
         }
+        session_state.check_temporary_owners(plan.permit.catalog())?;
+        (self.catalogs.confirm_temporary(&session_state.draft, txn)).await
     }
 
     /// Has the commit rest on the rights by which a statement writes or defines, and on those of its callers.

@@ -95,6 +95,7 @@ impl SessionState {
         if let Some((_, message)) = faults.into_iter().find(|it| it.0) {
             return Err(SqlError::invalid_parameter(message));
         }
+        self.rely_on_connection();
         let notification = Notification {
             database: self.database_oid.0,
             sender: self.connection_id,

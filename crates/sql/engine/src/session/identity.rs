@@ -74,8 +74,7 @@ pub fn admit(
     };
     let catalog = shared.cluster_only(database.oid);
     Actor::new(role.oid).check(&catalog)?;
-    let stored = cluster.settings_for(database.oid, role.oid).into_iter();
-    let stored = Vec::from_iter(stored.map(|it| (it.name.clone(), it.value.clone())));
+    let stored = crate::audit::heeded(&cluster.settings_for(database.oid, role.oid));
     let variables = Variables::log_in(role, &stored, parameters, &catalog)?;
     Ok((role.clone(), Database::clone(database), variables))
 }

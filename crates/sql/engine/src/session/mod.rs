@@ -151,6 +151,7 @@ impl SessionState {
             block_time: now.into(),
             statement_time: now,
             clearance: Default::default(),
+            temporary_owners: Default::default(),
             variables,
         }
     }

@@ -238,6 +238,7 @@ impl SessionState {
             block_time: _,
             statement_time: _,
             clearance: _,
+            temporary_owners: _,
             is_in_block: _,
             began_read_only: _,
             arrival: _,

@@ -31,6 +31,8 @@ mod upkeep;
 mod window;
 mod write;
 
+use std::ops::Range;
+
 use base::effort;
 use pg_query::NodeEnum;
 use pg_query::protobuf as pg;
@@ -42,6 +44,7 @@ pub use self::dialect::as_it_was_meant;
 pub use self::nesting::MAX_NESTING;
 use self::nesting::too_deep;
 pub use self::plpgsql::parse_plpgsql;
+use crate::Wording;
 use crate::ast::{SessionStatement, Statement, TypeName};
 
 /// While it is being parsed, a text takes a kilobyte or more for each of its tokens.
@@ -62,7 +65,26 @@ type Parsed<T> = Result<T, SqlError>;
 /// Every statement in `text`, or the first reason why one cannot be run.
 pub fn parse(text: &str) -> Parsed<Vec<Statement>> {
     check_cost(text)?;
-    let (written, text) = (text, &*dialect::respelled(text));
+    Ok(parse_respelled(text, &dialect::respelled(text))?.0)
+}
+
+/// [`parse`], for a client's text: beside the statements, how logs and views show each.
+pub fn parse_with_wordings(written: &str) -> Parsed<(Vec<Statement>, Vec<Wording>)> {
+    check_cost(written)?;
+    let text = &*dialect::respelled(written);
+    let (statements, places) = parse_respelled(written, text)?;
+    if statements.is_empty() {
+        return Ok(Default::default());
+    }
+    let tokens = effort::on_thread_stack(|| pg_query::scan_tokens(text)).map_err(grammar_error)?;
+    Ok((
+        statements,
+        Wording::of_each(written, text, &tokens, &places),
+    ))
+}
+
+/// The statements of `text`, which is what was `written` in the grammar's spelling, and where in `text` each lies.
+fn parse_respelled(written: &str, text: &str) -> Parsed<(Vec<Statement>, Vec<Range<usize>>)> {
     let tree = run_grammar(text).map_err(|mut error| {
         // A place in another spelling would point the client at the wrong word.
         if text == written && error.state == SqlState::SYNTAX_ERROR {
@@ -77,10 +99,16 @@ pub fn parse(text: &str) -> Parsed<Vec<Statement>> {
             stmt_location,
             stmt_len,
         } = raw;
-        let rest = text.get(stmt_location as usize..).unwrap_or_default();
+        let start = stmt_location as usize;
         // The last statement has no length, unless a semicolon ends it.
-        let own = rest.get(..stmt_len as usize).filter(|it| !it.is_empty());
-        statement(node::required(stmt)?, own.unwrap_or(rest))
+        let place = match stmt_len {
+            0 => start..text.len(),
+            _ => start..start + stmt_len as usize,
+        };
+        Ok((
+            statement(node::required(stmt)?, &text[place.clone()])?,
+            place,
+        ))
     };
     statements.map(convert).collect()
 }

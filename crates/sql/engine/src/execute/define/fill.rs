@@ -58,6 +58,7 @@ impl Executor {
                 break plan;
             }
         };
+        session_state.audit_filling_if_nested(&plan);
         session_state.draft.borrow_mut().rely_on(&plan.permit);
         session_state.draft.borrow_mut().note_write();
         let given = plan.description.columns.iter().flatten();

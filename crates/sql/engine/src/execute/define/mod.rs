@@ -28,7 +28,7 @@ pub use renewal::Renewals;
 pub use under_way::Definitions;
 
 use super::Executor;
-use crate::{CommandTag, Failure, RowSink, SessionState, variables};
+use crate::{Cause, CommandTag, Failure, RowSink, SessionState, variables};
 
 impl Executor {
     pub(super) async fn define(
@@ -49,12 +49,18 @@ impl Executor {
             txn,
         );
         let request = request(Step::Run(command), session_state);
-        let mut settled = author.settle(&request).await?;
+        let mut settled = author.settle(&request).await.inspect_err(|failure| {
+            if failure.cause == Cause::Refused {
+                session_state.audit_if_nested(definition, None);
+            }
+        })?;
         if Box::pin(self.fire_before((definition.tag, &settled), session_state, author.txn)).await?
         {
             // What the triggers have done may change what the command comes to.
             settled = Box::pin(author.settle(&request)).await?;
         }
+        session_state.audit_if_nested(definition, Some(&settled));
+        (session_state.temporary_owners).note(session_state.login.oid, &settled);
         refuse_if_checks_are_pending(definition, &settled, session_state)?;
         in_use::refuse_if_in_use(definition.tag, &settled, session_state)?;
         let under_way = session_state.calls.definitions.begin(&settled);

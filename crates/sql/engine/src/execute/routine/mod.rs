@@ -451,6 +451,10 @@ impl Nest<'_> {
                     (self.session_state).note_use(actor, right, &invocation.catalog);
                 }
             }
+            // A definition or a stored expression may call it with no plan that names it.
+            if routine.oid.is_temporary() {
+                (self.session_state).check_temporary_owners(&invocation.catalog)?;
+            }
             if routine.lender().is_some()
                 && let Some(txn) = self.txn.as_live()
             {

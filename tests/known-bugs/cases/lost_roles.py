@@ -1,0 +1,37 @@
+"""A session keeps nothing of a role or a right that has been taken from it."""
+
+from rig import case, expect
+from steps import routine, users
+
+
+@case("hole", coordinators=1)
+def a_temporary_object_lends_no_rights_after_its_owners_objects_are_dropped(db):
+    admin, analyst = users(db, "analyst")
+    admin("CREATE ROLE emergency IN ROLE pg_read_all_data ROLE analyst", "CREATE TABLE cards AS SELECT 42 AS number")
+    analyst("SET ROLE emergency", "CREATE FUNCTION pg_temp.peek() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'TABLE public.cards'")
+    analyst("CREATE TEMP VIEW shown AS TABLE cards", "GRANT SELECT ON shown TO analyst", "RESET ROLE")
+    analyst("CREATE TABLE own AS SELECT 1 AS n")
+    uses = ["SELECT pg_temp.peek()", "TABLE shown", "ALTER TABLE own ALTER n TYPE bigint USING pg_temp.peek()"]
+    analyst(*uses)
+    admin("REVOKE emergency FROM analyst", "DROP OWNED BY emergency")
+    for statement in ["TABLE cards", *uses]:
+        expect(analyst.error(statement), f"{statement} still reads with the rights of the role that was lost")
+    analyst("DISCARD TEMP", "CREATE TEMP TABLE scratch (n int)", "TABLE scratch")
+
+
+@case("promise", coordinators=1)
+def a_definer_can_make_a_temporary_view_for_a_caller_outside_its_role(db):
+    _, owner, clerk = users(db, "keeper", "clerk")
+    owner("CREATE TABLE cards AS SELECT 42 AS number")
+    owner(routine("show() RETURNS void SECURITY DEFINER", "BEGIN CREATE TEMP VIEW shown AS TABLE cards; GRANT SELECT ON shown TO clerk; END"))
+    expect(clerk("SELECT show()", "TABLE shown") == [(42,)], "the view shows something else")
+
+
+@case("promise", coordinators=1, control=False)
+def a_notification_does_not_commit_after_its_sender_has_lost_the_right_to_connect(db):
+    admin, *senders = users(db, "clerk", "teller")
+    for sender, statement in zip(senders, ["NOTIFY news", "SELECT pg_notify('news', '')"], strict=True):
+        sender("BEGIN", statement)
+    admin("REVOKE CONNECT ON DATABASE ledgerline FROM PUBLIC")
+    errors = [sender.error("COMMIT") for sender in senders]
+    expect(errors == ["42501"] * 2, f"their commits ended with {errors}")

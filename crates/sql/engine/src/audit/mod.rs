@@ -233,6 +233,7 @@ fn name_of(oid: Oid, catalog: &Catalog) -> Option<String> {
     };
     match schema.and_then(|it| catalog.schema(it)) {
         _ if name.is_empty() => None,
+        Some(schema) if schema.oid.is_temporary() => Some(format!("pg_temp.{name}")),
         Some(schema) => Some(format!("{}.{name}", schema.name)),
         None => Some(name),
     }

@@ -3,6 +3,7 @@
 import time
 
 from rig import case, expect
+from steps import insist
 
 CREATE = "SELECT pg_create_logical_replication_slot('s', 'test_decoding')::text"
 DROP = "SELECT pg_drop_replication_slot('s')::text"

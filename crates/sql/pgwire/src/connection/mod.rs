@@ -249,7 +249,7 @@ impl<'a> Connection<'a> {
             self.note_step(&mut attempt);
             let outcome = match self.step().await {
                 Err(Error::Statement(failure)) if failure.cause == Cause::NumbersUnconfirmed => {
-                    self.take_back_answers(attempt);
+                    self.take_back_answers(&mut attempt)?;
                     return Err(Error::Fatal(failure.error));
                 }
                 outcome => outcome,
@@ -268,7 +268,7 @@ impl<'a> Connection<'a> {
                     {
                         return Err(gone);
                     }
-                    self.retrace(&mut attempt, outcome.err());
+                    self.retrace(&mut attempt, outcome.err())?;
                 }
                 Ok(()) if self.session.block() == Block::Idle && !self.progress.is_preparing => {
                     self.blind_wait = None;

@@ -2,7 +2,7 @@
 
 use base::waiting::announced;
 use changefeed::{Command, Given};
-use engine::{CommandTag, NamedRow, ResultColumn};
+use engine::{CommandTag, Failure, NamedRow, ResultColumn};
 use types::{Lsn, Type, Value};
 
 use super::Connection;
@@ -18,6 +18,10 @@ impl Connection<'_> {
             return Ok(false);
         };
         self.session.refuse_if_failed()?;
+        // No command can be taken back, so whatever came before it in its batch must first be run in earnest.
+        if self.session.is_provisional() {
+            return Err(Failure::needs_snapshot().into());
+        }
         let (host, tag) = (&self.service.host, command.tag());
         // None is part of a transaction, so none is retried unseen.
         announced(host, self.obey(command))

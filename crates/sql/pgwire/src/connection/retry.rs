@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use base::Instant;
 use engine::{Cause, Failure};
-use types::SqlState;
+use types::{SqlError, SqlState};
 
 use super::statement::{interruptible, interruption};
 use super::{Connection, Progress};
@@ -158,15 +158,18 @@ impl Connection<'_> {
 
     /// Takes back the session's provisional answers, so that their statements are run in earnest.
     /// The `error` that showed them to be in doubt will come again, unless it was a cancel or a timeout.
-    pub(super) fn retrace(&mut self, attempt: &mut Attempt, error: Option<Error>) {
+    pub(super) fn retrace(
+        &mut self,
+        attempt: &mut Attempt,
+        error: Option<Error>,
+    ) -> Result<(), Error> {
         if let Some(Error::Statement(Failure { error, .. })) = error
             && error.state == SqlState::QUERY_CANCELED
             && !base::planted!("take-back-a-cancel")
         {
             self.seat.stop_again(error);
         }
-        let start = attempt.start.take();
-        let start = start.expect("provisional answers never outlast their batch");
+        let start = self.start_of_provisional_answers(attempt)?;
         attempt.deadline = start.deadline;
         if let Some(began) = self.session.start_of_failed_blind_commit() {
             self.note_blind_wait(began);
@@ -175,12 +178,20 @@ impl Connection<'_> {
         if self.seat.is_cancelled() {
             self.session.forgo_blindness();
         }
+        Ok(())
     }
 
     /// Takes back the answers of a blind transaction that will not be run again.
-    pub(super) fn take_back_answers(&mut self, attempt: Attempt) {
-        let start = (attempt.start).expect("provisional answers never outlast their batch");
+    pub(super) fn take_back_answers(&mut self, attempt: &mut Attempt) -> Result<(), Error> {
+        let start = self.start_of_provisional_answers(attempt)?;
         self.output.rewind(start.output);
+        Ok(())
+    }
+
+    /// Only a bug lets a client see a provisional answer. That ends its connection, and no other.
+    fn start_of_provisional_answers(&self, attempt: &mut Attempt) -> Result<Start, Error> {
+        let unseen = (attempt.start.take()).filter(|it| self.output.is_unseen_since(it.output));
+        unseen.ok_or_else(|| Error::Fatal(SqlError::internal("a provisional answer has been sent")))
     }
 
     fn go_back(&mut self, start: Start, cause: Cause) {

@@ -55,6 +55,8 @@ pub(super) struct HeldRows {
     share: Charge,
     max_bytes: usize,
     if_too_large: IfTooLarge,
+    /// Whether its rows mean nothing until they are proven, so that none may be sent before the run has ended.
+    is_unproven: bool,
     /// Whether the statement names all of its rows by their keys, and so is hardly ever retried.
     names_its_rows: bool,
     /// The session's effects when the run began.
@@ -121,6 +123,7 @@ impl HeldRows {
                 true => IfTooLarge::Send,
                 false => IfTooLarge::UndoAndRepeat,
             },
+            is_unproven: false,
             names_its_rows: plan_context.basis != Basis::Snapshot,
             effects: session_state.effects.mark(),
             has_dropped_rows: false,
@@ -132,9 +135,9 @@ impl HeldRows {
         }
     }
 
-    /// For an early run, whose rows mean nothing until they are proven.
+    /// For an early run, which is run again as an ordinary statement if any of its rows have been dropped.
     pub(super) fn never_to_be_sent_early(mut self) -> Self {
-        (self.if_too_large, self.names_its_rows) = (IfTooLarge::UndoAndRepeat, false);
+        (self.is_unproven, self.must_spool) = (true, false);
         self
     }
 
@@ -171,6 +174,7 @@ impl HeldRows {
         }
         let may_repeat = session_state.effects.allow_statement_repeat(&self.effects);
         let is_sent = match self.has_dropped_rows {
+            _ if self.is_unproven => false,
             true => !may_repeat && self.must_spool,
             // A statement that names a few rows is not run twice for want of room.
             false => {

@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** An added column changes no row, and is exempt from the commit's check of definitions. Nothing counted a table's list of columns as read.
 
-**Fix.** A plan lists the tables that it reads by a `*` or a whole row. If its coordinator has heard of a later epoch, the snapshot moves past the new column first. In any case the statement's end compares the columns at its fences, as it does labels.
+**Fix.** A plan lists the tables that it reads by a `*`, a whole row or a natural join, and those that it uses as types. If its coordinator has heard of a later epoch, the snapshot moves past the new column first. In any case the statement's end compares the columns at its fences, as it does labels.
 
 **Cost.** No round trip. A block that reads `*` and writes gets `40001` if its snapshot cannot move, or if its coordinator had yet to hear of the column.
 

@@ -114,6 +114,19 @@ def the_default_level_stores_no_row_that_lacks_a_column_added_before_its_stateme
         expect(stored == [({"id": 1, "fee": 5, "tax": 2},)], f"it stored {stored}")
 
 
+@case("wrong")
+def the_default_level_counts_the_columns_of_a_row_type_and_of_a_natural_join(db):
+    one, other = db.session(0), db.session(1)
+    one("CREATE TABLE bills (id int)", "INSERT INTO bills VALUES (1)", "CREATE TABLE fees (id int, fee int)", "INSERT INTO fees VALUES (1, 9)", "CREATE TABLE notes (note text)")
+    for query, right in (("SELECT jsonb_populate_record(NULL::bills, '{\"fee\": 1}')::text", "(,1)"), ("SELECT count(*) FROM bills NATURAL JOIN fees", "0")):
+        one("BEGIN", "SELECT FROM notes")
+        other("ALTER TABLE bills ADD fee int")
+        if one.error(f"INSERT INTO notes {query}", "COMMIT") != "40001":
+            stored = one("DELETE FROM notes RETURNING note")
+            expect(stored == [(right,)], f"{query} stored {stored}")
+        one("ROLLBACK", "ALTER TABLE bills DROP fee")
+
+
 def masked_card(db, *grants):
     """An analyst's session, and the statements that put it in a snapshot from before the card was masked and `grants` were made."""
     admin, analyst = users(db, "analyst")

@@ -21,6 +21,27 @@ impl Draft {
         self.holds(&Claim::Object(sequence), Hold::Replace)
     }
 
+    /// `catalog`, but with those of `sequences` that it has changed as it now has them. A statement or a cursor
+    /// may be older than that change, and its old counter would give numbers that the new one gives again.
+    pub fn with_own_sequences(
+        &self,
+        mut catalog: Rc<Catalog>,
+        sequences: impl Iterator<Item = Oid>,
+    ) -> Rc<Catalog> {
+        for oid in sequences {
+            let own = match oid.is_temporary() {
+                true => self.temporaries.object(oid),
+                false => (self.own.as_ref()).and_then(|own| own.objects.get(&oid)?.as_ref()),
+            };
+            if let Some(Object::Sequence(own)) = own
+                && catalog.sequence(oid) != Some(own)
+            {
+                Rc::make_mut(&mut catalog).put(Object::Sequence(own.clone()));
+            }
+        }
+        catalog
+    }
+
     /// Whether a restart of `sequence` could not tell that this transaction has drawn from it, were
     /// it to draw now without a lock.
     pub fn is_unseen_drawer(&self, sequence: Oid) -> bool {

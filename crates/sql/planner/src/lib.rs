@@ -187,13 +187,17 @@ fn note_definitions_read(
     needs: &catalog::Needs,
     written: &[Rc<Table>],
 ) {
-    let is_only_read = |oid: &catalog::Oid| {
-        !oid.is_temporary()
-            && plan_context.catalog.table(*oid).is_some()
+    // A table that it uses and does not read stands for the type of its rows.
+    let is_a_type = |table: &Table| {
+        let is_own = |id| id == table.id || table.indexes.iter().any(|it| it.id == id);
+        table.partition.is_none() && !plan_context.stores().any(is_own)
+    };
+    let is_listed = |oid: &catalog::Oid| {
+        (plan_context.catalog.table(*oid)).is_some_and(|it| needs.lists_columns || is_a_type(it))
+            && !oid.is_temporary()
             && written.iter().all(|it| it.oid != *oid)
     };
-    let listed = needs.objects().filter(|_| needs.lists_columns);
-    plan_context.listed_tables = listed.filter(is_only_read).collect();
+    plan_context.listed_tables = needs.objects().filter(is_listed).collect();
     plan_context.labels = needs.labels.clone();
 }
 

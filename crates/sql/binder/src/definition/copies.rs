@@ -79,8 +79,9 @@ impl Editor<'_> {
     ) -> Bound<()> {
         let catalog = self.names.catalog.clone();
         // Tables come last, since each column of a domain takes that domain's default as it then is.
+        let objects = (catalog.objects()).filter(|it| !self.spares_permanent || it.is_temporary());
         let (tables, others): (Vec<_>, Vec<_>) =
-            (catalog.objects()).partition(|it| matches!(it, Object::Table(_)));
+            objects.partition(|it| matches!(it, Object::Table(_)));
         for old in others.into_iter().chain(tables) {
             let mut new = old.clone();
             new.expressions_mut()

@@ -46,6 +46,8 @@ pub struct Editor<'a> {
     pub indexes_to_twin: Vec<Oid>,
     /// Whether it is DROP OWNED, which is a revocation even if no list of privileges changes.
     pub disowns: bool,
+    /// Whether it is only bringing a session's temporary objects up to date, and must leave all others as they are.
+    pub spares_permanent: bool,
     pub notices: Vec<String>,
     pub warnings: Vec<SqlError>,
 }
@@ -70,6 +72,7 @@ impl<'a> Editor<'a> {
             awaited_index: None,
             indexes_to_twin: Vec::new(),
             disowns: false,
+            spares_permanent: false,
             notices: Vec::new(),
             warnings: Vec::new(),
         }

@@ -116,6 +116,7 @@ impl TemporaryObjects {
             vintage: names.vintage,
             accept_setting: &|_, _| unreachable!("no setting is given"),
         });
+        editor.spares_permanent = true;
         editor.follow_grounds(&fallen, &changed);
         editor.names.catalog
     }

@@ -35,7 +35,10 @@ impl Scope<'_> {
                 (Some(self.hiding(start, bind)?), Vec::new())
             }
             JoinCondition::Using { columns, .. } => self.using(join, columns, &mut sides)?,
-            JoinCondition::Natural => self.using(join, &common_names(&sides), &mut sides)?,
+            JoinCondition::Natural => {
+                self.needs.lists_columns = true;
+                self.using(join, &common_names(&sides), &mut sides)?
+            }
         };
         self.name_join(join, start, merged, sides)?;
         let is_left = |part: &Expr| matches!(part, Expr::Column(it) if *it >= left.first);

@@ -173,6 +173,10 @@ impl Temporaries {
         Ok(())
     }
 
+    pub fn object(&self, oid: Oid) -> Option<&Object> {
+        objects_of(&self.current).find(|it| it.oid() == oid)
+    }
+
     /// The holder of the session's lease, if it has one.
     pub fn holder(&self) -> Option<i64> {
         self.lease.as_ref().map(|it| it.holder())

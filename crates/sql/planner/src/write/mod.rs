@@ -125,6 +125,8 @@ pub struct Load {
 impl Load {
     pub(crate) fn new(load: binder::Load, planner: &mut crate::planner::Planner) -> Self {
         let (catalog, role) = (&planner.catalog().clone(), planner.replication_role);
+        let targets = catalog.with_descendants(&load.table).map(|it| it.id);
+        planner.plan_context.targets.extend(targets);
         let reentry = &mut planner.plan_context.reentry;
         let firings = Firings {
             role,

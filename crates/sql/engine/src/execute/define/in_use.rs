@@ -5,7 +5,7 @@
 //!
 //! | a waiting statement | its table may differ in |
 //! |---|---|
-//! | writes or fills it | names, comments, privileges, triggers and rules, and the constraints, defaults and columns that a `CASCADE` drops |
+//! | writes or fills it | names, comments, privileges, triggers and rules, the constraints, defaults and columns that a `CASCADE` drops, and its copies of types and routines if no row needs work |
 //! | reads it, as a cursor does | those, and whatever follows from a change to something else, unless an index is lost |
 //!
 //! A reader's old plan would still be right. It is refused only what PostgreSQL refuses.
@@ -14,10 +14,11 @@
 //! up again. An outer definition is guarded by [`super::under_way`].
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use catalog::{Acl, Catalog, Object, Oid, Presence, Source, Table, Version};
 use catalog_store::Settled;
-use types::{SqlError, SqlState};
+use types::{Expr, SqlError, SqlState, Value};
 
 use crate::SessionState;
 
@@ -37,6 +38,13 @@ pub fn refuse_if_in_use(
         || (alteration.changed.iter()).any(|oid| {
             (after.object(*oid).or(before.object(*oid))).is_some_and(|it| !is_relation(it))
         });
+    let leeway = Leeway {
+        loses_parts: alteration.cascades,
+        renews_copies: is_indirect && alteration.work.is_empty(),
+    };
+    if let Some(table) = find_newly_published(settled, session_state) {
+        return Err(in_use(tag, &table.name));
+    }
     for old in (alteration.changed.iter()).filter_map(|oid| before.table(*oid)) {
         let mut stores = old.indexes.iter().map(|it| it.id).chain([old.id]);
         let is_written = calls.is_writing(old.id) || calls.definitions.fills(old.oid);
@@ -46,7 +54,7 @@ pub fn refuse_if_in_use(
             _ if !is_written && !is_read => true,
             None => false,
             Some(new) if is_written => {
-                suits_writers(old, new, alteration.cascades)
+                suits_writers(old, new, leeway)
                     && !(calls.may_remove_rows_of(old.id) && gains_a_child(new, before, after))
             }
             Some(new) if is_indirect => old.all_indexes().all(|it| new.index(it.oid).is_some()),
@@ -66,10 +74,42 @@ pub(super) fn in_use(verb: &str, name: &str) -> SqlError {
     SqlError::new(SqlState::OBJECT_IN_USE, message)
 }
 
+/// A table that is being written, and whose changes must now be logged. The write's old plan would log none.
+fn find_newly_published<'a>(
+    settled: &'a Settled,
+    session_state: &SessionState,
+) -> Option<&'a Rc<Table>> {
+    let (before, after, calls) = (
+        &settled.before,
+        &settled.alteration.catalog,
+        &session_state.calls,
+    );
+    if calls.is_at_top() || !after.may_log_changes() {
+        return None;
+    }
+    let mut written = before.tables().filter(|it| calls.is_writing(it.id));
+    written.find(|old| {
+        !before.logs_changes_to(old)
+            && after
+                .table(old.oid)
+                .is_some_and(|new| after.logs_changes_to(new))
+    })
+}
+
+/// What a table may undergo beneath a write, because the definition is of something else.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Leeway {
+    /// A `CASCADE` may take its constraints, defaults and columns.
+    loses_parts: bool,
+    /// Its expressions may follow a type or a routine. No stored row is checked for that, so the write's
+    /// rows are as good as those that were there before.
+    renews_copies: bool,
+}
+
 /// Whether a write that was planned for `old` leaves the rows and entries that `new` calls for.
-pub(super) fn suits_writers(old: &Table, new: &Table, cascades: bool) -> bool {
+pub(super) fn suits_writers(old: &Table, new: &Table, leeway: Leeway) -> bool {
     let (mut was, is) = (substance(old, new), substance(new, old));
-    if cascades {
+    if leeway.loses_parts {
         (was.constraints).retain(|it| is.constraints.iter().any(|kept| kept.oid == it.oid));
         for (was, is) in was.columns.iter_mut().zip(&is.columns) {
             if is.presence == Presence::Dropped {
@@ -79,7 +119,17 @@ pub(super) fn suits_writers(old: &Table, new: &Table, cascades: bool) -> bool {
             }
         }
     }
-    was == is
+    match leeway.renews_copies {
+        true => without_expressions(was) == without_expressions(is),
+        false => was == is,
+    }
+}
+
+fn without_expressions(mut table: Table) -> Object {
+    (table.columns.iter_mut()).for_each(|it| it.domain_default = None);
+    let mut table = Object::Table(table.into());
+    (table.expressions_mut().into_iter()).for_each(|it| *it = Expr::Constant(Value::Null));
+    table
 }
 
 /// As in PostgreSQL, a partition that is not itself being read may be dropped, and a default one may gain a sibling.

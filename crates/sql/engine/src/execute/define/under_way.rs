@@ -14,7 +14,7 @@ use catalog_store::Settled;
 use planner::PlanContext;
 use types::SqlError;
 
-use super::in_use::{in_use, suits_writers};
+use super::in_use::{Leeway, in_use, suits_writers};
 
 #[derive(Default)]
 pub struct Definitions {
@@ -75,6 +75,11 @@ impl Definitions {
         Ok(Guard(&self.filled))
     }
 
+    /// Whether a definition under way has a version of the object `oid` that it has yet to store.
+    pub fn will_store(&self, oid: Oid) -> bool {
+        (self.unstored.borrow().iter()).any(|it| it.changed.contains(&oid))
+    }
+
     pub(super) fn fills(&self, table: Oid) -> bool {
         self.filled.borrow().contains(&table)
     }
@@ -90,7 +95,7 @@ impl Definitions {
             let is_altered = |old: &&Rc<Table>| {
                 plan_context.targets.contains(&old.id)
                     && (outer.after.table(old.oid))
-                        .is_none_or(|new| !suits_writers(old, new, false))
+                        .is_none_or(|new| !suits_writers(old, new, Leeway::default()))
             };
             let mut tables = outer
                 .changed
@@ -153,10 +158,15 @@ impl Unstored {
 /// Whether whatever was defined on top of `old` stands as well on `new`.
 fn is_same_ground(old: &Object, new: Option<&Object>) -> bool {
     match (old, new) {
-        (Object::Table(old), Some(Object::Table(new))) => suits_writers(old, new, false),
+        (Object::Table(old), Some(Object::Table(new))) => {
+            suits_writers(old, new, Leeway::default())
+        }
         (Object::View(old), Some(Object::View(new))) => old.is_like(new),
         (Object::Routine(old), Some(Object::Routine(new))) => old.is_like(new),
-        (Object::Schema(_) | Object::Role(_) | Object::Database(_), Some(_)) => true,
+        (
+            Object::Schema(_) | Object::Role(_) | Object::Database(_) | Object::Sequence(_),
+            Some(_),
+        ) => true,
         _ => false,
     }
 }

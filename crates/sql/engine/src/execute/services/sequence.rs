@@ -124,7 +124,8 @@ impl Context<'_> {
         let named = BTreeSet::from_iter(calls.iter().filter_map(|it| oid_named(&it[0])));
         let others = Vec::from_iter(
             named
-                .into_iter()
+                .iter()
+                .copied()
                 .filter(|it| !draft.borrow().is_changing(*it)),
         );
         let is_author = self.txn().await.has_changed_catalog();
@@ -150,10 +151,13 @@ impl Context<'_> {
         // This follows each draw, so a number counts only if it was drawn before its database was closed.
         (self.session_state).refuse_sequences_if_closed(&latest, others.iter().copied())?;
         draft.borrow_mut().note_draw((known, &latest), &others)?;
-        Ok(match is_author || draft.borrow().has_temporary() {
-            true => with_sequences(known, &latest, &others),
-            false => latest,
-        })
+        if !is_author && !draft.borrow().has_temporary() {
+            return Ok(latest);
+        }
+        // A definition that is working on rows has a later version than the transaction has stored.
+        let definitions = &self.session_state.calls.definitions;
+        let stored = named.into_iter().filter(|it| !definitions.will_store(*it));
+        Ok((draft.borrow()).with_own_sequences(with_sequences(known, &latest, &others), stored))
     }
 
     /// Returns the latest catalog, in which `sequences` can no longer change.

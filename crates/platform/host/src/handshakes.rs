@@ -5,7 +5,7 @@
 
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::{future, io, thread};
+use std::{future, io};
 
 use tokio::runtime::{self, Handle};
 use tokio::task::JoinSet;
@@ -61,16 +61,17 @@ fn give_way() {
     process::lower_thread_priority(ANSWERING_NICENESS);
 }
 
-fn start(name: &str, prepare: fn()) -> Handle {
+fn start(name: &'static str, prepare: fn()) -> Handle {
+    const STACK_BYTES: usize = 2 << 20;
     let started = || -> io::Result<_> {
         let runtime = runtime::Builder::new_current_thread()
             .enable_all()
             .build()?;
         let handle = runtime.handle().clone();
-        thread::Builder::new().name(name.into()).spawn(move || {
+        crate::threads::start(name, STACK_BYTES, move || {
             prepare();
             runtime.block_on(future::pending::<()>());
-        })?;
+        });
         Ok(handle)
     };
     started().unwrap_or_else(|error| process::halt(&format!("cannot start a thread: {error}")))

@@ -25,6 +25,7 @@ mod quota;
 pub mod scratch;
 mod secure;
 mod sockets;
+mod threads;
 mod turn;
 mod wide_frames;
 

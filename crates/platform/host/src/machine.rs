@@ -13,15 +13,16 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
 use tls::Credentials;
-use tokio::runtime::{self, LocalOptions, LocalRuntime, Runtime};
+use tokio::runtime::{self, LocalOptions, LocalRuntime};
 use tokio::task;
 
 use crate::movable::{self, EventLoop, Load, Spawned};
+use crate::threads::{self, JobPool};
 use crate::turn::Turns;
 use crate::{Acceptor, process, secure, sockets};
 
 /// Parsing and evaluating SQL recurse. Only the pages that are touched cost memory.
-const STACK_BYTES: usize = 64 << 20;
+pub(crate) const STACK_BYTES: usize = 64 << 20;
 const MAX_OFFLOAD_THREADS: usize = 4;
 /// The system shares the processors among this many moderate jobs, and as many costly ones. Further
 /// ones wait for a thread.
@@ -37,23 +38,22 @@ const COSTLY_NICENESS: i32 = 15;
 const MAX_TASKS_BETWEEN_POLLS: u32 = 1024;
 
 /// All of a process's hosts share these pools. Their threads end when they have been idle a while.
-static MODERATE_POOL: LazyLock<Runtime> =
-    LazyLock::new(|| pool("moderate", MAX_COMPUTING_THREADS, MODERATE_NICENESS));
-static COSTLY_POOL: LazyLock<Runtime> =
-    LazyLock::new(|| pool("costly", MAX_COMPUTING_THREADS, COSTLY_NICENESS));
-static READS_POOL: LazyLock<Runtime> = LazyLock::new(|| pool("reads", MAX_READING_THREADS, 0));
+static MODERATE_POOL: LazyLock<Arc<JobPool>> =
+    LazyLock::new(|| JobPool::new("moderate", MAX_COMPUTING_THREADS, MODERATE_NICENESS));
+static COSTLY_POOL: LazyLock<Arc<JobPool>> =
+    LazyLock::new(|| JobPool::new("costly", MAX_COMPUTING_THREADS, COSTLY_NICENESS));
+static READS_POOL: LazyLock<Arc<JobPool>> =
+    LazyLock::new(|| JobPool::new("reads", MAX_READING_THREADS, 0));
+
+thread_local! {
+    /// Runs the brief jobs of the event loops that began on this thread.
+    static BRIEF_POOL: Arc<JobPool> = {
+        let cores = thread::available_parallelism().map_or(1, usize::from);
+        JobPool::new("offload", cores.min(MAX_OFFLOAD_THREADS), BRIEF_NICENESS)
+    };
+}
 
 static STARTED: LazyLock<std::time::Instant> = LazyLock::new(std::time::Instant::now);
-
-fn pool(name: &str, max_threads: usize, niceness: i32) -> Runtime {
-    runtime::Builder::new_current_thread()
-        .max_blocking_threads(max_threads)
-        .thread_name(name)
-        .thread_stack_size(STACK_BYTES)
-        .on_thread_start(move || process::lower_thread_priority(niceness))
-        .build()
-        .expect("a runtime without I/O needs nothing from the system")
-}
 
 /// Runs `main`, and the tasks that it spawns, on a thread of their own until `main` returns.
 /// With no `credentials`, its network is plain TCP that admits anyone.
@@ -83,26 +83,22 @@ fn run_here<T: 'static>(main: impl AsyncFnOnce(Rc<Turns>) -> T + 'static) -> io:
 }
 
 /// Starts a thread that lasts as long as the process.
-fn run_beside(name: &str, main: impl AsyncFnOnce(Rc<Turns>) + Send + 'static) {
+fn run_beside(name: &'static str, main: impl AsyncFnOnce(Rc<Turns>) + Send + 'static) {
     let fail = |error| process::halt(&format!("cannot start a thread: {error}"));
     let for_ever = async |turns| {
         main(turns).await;
         std::future::pending::<()>().await;
     };
-    let thread = thread::Builder::new().name(name.into());
-    let run = move || run_here(for_ever).unwrap_or_else(fail);
-    (thread.stack_size(STACK_BYTES).spawn(run)).map_or_else(fail, drop);
+    threads::start(name, STACK_BYTES, move || {
+        run_here(for_ever).unwrap_or_else(fail)
+    });
 }
 
 fn runtime() -> io::Result<LocalRuntime> {
-    let cores = thread::available_parallelism().map_or(1, usize::from);
     runtime::Builder::new_current_thread()
         .enable_all()
         .event_interval(MAX_TASKS_BETWEEN_POLLS)
-        .max_blocking_threads(cores.min(MAX_OFFLOAD_THREADS))
-        .thread_name("offload")
-        .thread_stack_size(STACK_BYTES)
-        .on_thread_start(|| process::lower_thread_priority(BRIEF_NICENESS))
+        .max_blocking_threads(MAX_OFFLOAD_THREADS)
         .build_local(LocalOptions::default())
 }
 
@@ -119,8 +115,8 @@ struct Machine {
     random: RefCell<StdRng>,
     turns: Rc<Turns>,
     credentials: Option<Credentials>,
-    /// That of the thread on which it began, whose pool runs its brief jobs.
-    runtime: runtime::Handle,
+    /// The pool of the thread on which it began.
+    brief_pool: Arc<JobPool>,
     /// Present if it is a movable loop's.
     spawned: Option<Spawned>,
     /// That of the movable loops which it has started.
@@ -143,7 +139,7 @@ impl Machine {
             random: RefCell::new(StdRng::from_seed(seed)),
             turns,
             credentials,
-            runtime: runtime::Handle::current(),
+            brief_pool: BRIEF_POOL.with(Arc::clone),
             spawned,
             movable_load: Arc::new(Load::new(std::time::Instant::now())),
         }))
@@ -188,11 +184,11 @@ impl Scheduler for Machine {
 
     fn offload(&self, pool: Pool, job: Box<dyn FnOnce() + Send>) {
         match pool {
-            Pool::Brief => self.runtime.spawn_blocking(job),
-            Pool::Moderate => MODERATE_POOL.spawn_blocking(|| run_costly(job)),
-            Pool::Costly => COSTLY_POOL.spawn_blocking(|| run_costly(job)),
-            Pool::Reads => READS_POOL.spawn_blocking(job),
-        };
+            Pool::Brief => self.brief_pool.run(job),
+            Pool::Moderate => MODERATE_POOL.run(|| run_costly(job)),
+            Pool::Costly => COSTLY_POOL.run(|| run_costly(job)),
+            Pool::Reads => READS_POOL.run(job),
+        }
     }
 
     fn start_thread(&self, name: &'static str, main: Box<dyn FnOnce(Host) + Send>) {

@@ -86,8 +86,15 @@ pub fn restart_rather_than_halt_if(would_help: fn() -> bool) {
     WOULD_RESTARTING_HELP.get_or_init(|| would_help);
 }
 
+static IS_RESTARTING: AtomicBool = AtomicBool::new(false);
+
 /// Says why, and ends the process as a crash would.
 pub fn halt(reason: &str) -> ! {
+    // While one thread is in `execve`, Linux refuses the process new threads. Whatever fails meanwhile
+    // is about to be swept away, and must not end the process first.
+    while IS_RESTARTING.load(Ordering::SeqCst) {
+        thread::park();
+    }
     if WOULD_RESTARTING_HELP.get().is_some_and(|it| it()) {
         tracing::warn!(
             "restarting, since {}",
@@ -117,6 +124,7 @@ pub fn restart() -> ! {
     if let Some(name) = words.next() {
         command.arg0(name);
     }
+    IS_RESTARTING.store(true, Ordering::SeqCst);
     let error = command.args(words).exec();
     end_saying(&format!(
         "cannot restart: {error}\nhint: start this node again, as before"

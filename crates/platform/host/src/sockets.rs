@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 use std::time::Duration;
 
 use base::network::{Connection, Listener};
@@ -11,7 +11,9 @@ use base::{Address, LocalFuture};
 use futures_lite::future::poll_once;
 use rustix::io::Errno;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::oneshot;
 
+use crate::threads::JobPool;
 use crate::{descriptors, frames, liveness};
 
 /// Connections that may wait to be accepted, if `net.core.somaxconn` allows. Client pools open
@@ -133,7 +135,20 @@ pub async fn connect(address: Address) -> io::Result<Connection> {
 }
 
 pub async fn dial(address: &Address) -> io::Result<TcpStream> {
-    tune(TcpStream::connect(address.as_str()).await?)
+    tune(TcpStream::connect(&resolve(address).await?[..]).await?)
+}
+
+/// Tokio would look a name up in its own pool, which panics if the system refuses it a thread.
+async fn resolve(address: &Address) -> io::Result<Vec<SocketAddr>> {
+    const MAX_LOOKUPS: usize = 16;
+    static LOOKUPS: LazyLock<Arc<JobPool>> =
+        LazyLock::new(|| JobPool::new("lookups", MAX_LOOKUPS, 0));
+    if let Ok(literal) = address.as_str().parse() {
+        return Ok(vec![literal]);
+    }
+    let ((done, found), address) = (oneshot::channel(), address.clone());
+    LOOKUPS.run(move || drop(done.send(address.as_str().to_socket_addrs())));
+    Ok(found.await.map_err(io::Error::other)??.collect())
 }
 
 fn tune(stream: TcpStream) -> io::Result<TcpStream> {

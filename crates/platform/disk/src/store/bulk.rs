@@ -67,11 +67,23 @@ pub fn write(draft: &Draft<'_>, groups: &[Layers]) -> Outcome<Vec<GroupId>> {
     let next = || queue.lock().next();
     let work =
         || (std::iter::from_fn(next).try_for_each(|it| write_one(it))).map_err(|it| it.to_string());
-    thread::scope(|scope| {
-        let writers = Vec::from_iter((0..MAX_THREADS.min(chosen.len())).map(|_| scope.spawn(work)));
-        (writers.into_iter()).try_for_each(|it| it.join().expect("a panic ends the process"))
-    })?;
+    share_out(MAX_THREADS.min(chosen.len()), thread::Builder::new, work)?;
     Ok(chosen.iter().map(|it| it.group).collect())
+}
+
+/// Runs `work` here, and on up to `threads - 1` others. The system may refuse those, which costs only time.
+fn share_out(
+    threads: usize,
+    builder: fn() -> thread::Builder,
+    work: impl Fn() -> Result<(), String> + Sync,
+) -> Result<(), String> {
+    thread::scope(|scope| {
+        let start = |_| builder().spawn_scoped(scope, &work).ok();
+        let helpers = Vec::from_iter((1..threads).map_while(start));
+        let own = work();
+        let theirs = (helpers.into_iter()).map(|it| it.join().expect("a panic ends the process"));
+        theirs.chain([own]).collect()
+    })
 }
 
 /// Small groups go along with the large. A file that they shared could reach the bottom level too, and
@@ -116,6 +128,19 @@ mod tests {
 
     use super::super::RocksStore;
     use super::*;
+
+    #[test]
+    fn bulk_files_are_all_written_though_the_system_refuses_every_thread() {
+        let refused = || thread::Builder::new().stack_size(1 << 60);
+        assert!(refused().spawn(|| ()).is_err());
+        let files = Mutex::new(0..10);
+        let work = || {
+            files.lock().by_ref().for_each(drop);
+            Ok(())
+        };
+        share_out(MAX_THREADS, refused, work).unwrap();
+        assert!(files.lock().is_empty());
+    }
 
     #[test]
     fn snapshots_skip_compaction_though_other_groups_are_written_and_a_clearing_still_counts() {

@@ -155,7 +155,7 @@ fn a_node_is_not_drained_while_one_of_its_shards_has_no_leader() {
         cluster.settled().await;
         let refusal = remove(cluster, "data-1").await.unwrap_err().to_string();
         let advice = "Bring back data-1 and data-2. If data-1 and data-2 are gone for good, \
-            run `ledgerline recover` to go on from the one whole copy, on data-3. \
+            run `ledgerline recover` to go on from the one copy that is left, on data-3. \
             That may lose the latest commits, and asks first.";
         assert!(refusal.ends_with(advice), "{refusal}");
     });

@@ -36,7 +36,7 @@ fn a_shard_with_no_majority_names_the_nodes_to_bring_back() {
         assert_eq!(node(&status, "data-1").state, NodeState::Down);
         let why = status.shards[0].group.waiting.as_ref().unwrap();
         let advice = "Bring back data-1 and data-3. If data-1 and data-3 are gone for good, \
-            run `ledgerline recover` to go on from the one whole copy, on data-2. \
+            run `ledgerline recover` to go on from the one copy that is left, on data-2. \
             That may lose the latest commits, and asks first.";
         assert!(why.ends_with(advice), "{why}");
     });

@@ -257,7 +257,7 @@ impl Group {
             replica_set: committed.reached,
             is_unproven: self.recovery.is_unproven(),
             can_vote: self.doubt_beyond_vouching().is_none(),
-            misses_commits: self.misses_commits(),
+            misses_commits: self.lacks_commits_for_now(),
             demoted: self.demoted(),
             remnant: self.remnant(),
             waiting: self

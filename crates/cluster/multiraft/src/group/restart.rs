@@ -562,6 +562,14 @@ impl Group {
         best.is_some_and(|it| Some(it.max(self.last_position())) < self.recovery.committed)
     }
 
+    /// Whether it knows of a committed entry that is in no log which answers, even if that is only its own.
+    /// A voter that is away may still have the entry, so this only informs the operator.
+    pub(super) fn lacks_commits_for_now(&self) -> bool {
+        let logs = self.answering_voters().map(|it| it.last);
+        let best = logs.fold(self.last_position(), Ord::max);
+        !self.recovery.is_over() && Some(best) < self.recovery.committed
+    }
+
     fn weigh_reports(&mut self) {
         if self.recovery.is_over() {
             return;

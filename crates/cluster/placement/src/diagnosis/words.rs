@@ -106,7 +106,7 @@ pub fn advise(finding: &Finding<'_>, is_widespread: bool, map: &ClusterMap) -> S
             map.node(survivor).name
         ),
         (Prognosis::LastCopy(survivor), _) => format!(
-            "{if_gone}, run `ledgerline recover` to go on from the one whole copy, on {}. \
+            "{if_gone}, run `ledgerline recover` to go on from the one copy that is left, on {}. \
              That may lose the latest commits, and asks first.",
             map.node(survivor).name
         ),

@@ -72,17 +72,26 @@ impl Job<'_> {
         let mut txn = self.begin().await?;
         let manifest = match manifest {
             Some(manifest) => self.own(manifest)?,
-            None => {
-                let manifest = self.write_snapshot(&txn).await?;
-                self.create_hold(&manifest).await?;
-                self.publish_snapshot(manifest, &txn).await?
-            }
+            None => self.begin_backup(&txn).await?,
         };
         if txn.snapshot() < manifest.through {
             return Err(Error::WentBack);
         }
         txn.import_snapshot(manifest.through);
         self.follow_from(manifest, txn).await
+    }
+
+    async fn begin_backup(&self, txn: &Transaction) -> Result<Manifest, Error> {
+        let manifest = self.write_snapshot(txn).await?;
+        let publishing = async {
+            self.create_hold(&manifest).await?;
+            self.publish_snapshot(manifest.clone(), txn).await
+        };
+        let published = publishing.await;
+        if published.is_err() {
+            self.release_unpublished_hold(&manifest).await;
+        }
+        published
     }
 
     /// Lets the cluster forget the history that it keeps for this backup's next follower.

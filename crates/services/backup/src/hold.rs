@@ -14,11 +14,14 @@ use crate::{Error, Job, Manifest};
 const NOTE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A hold that is abandoned lapses much sooner. After this long it also gives up its place in the list.
 const LIFE: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+/// The life of a hold until its follower has first advanced it. No manifest may name it before then, and so
+/// nobody could release it if the follower died.
+const FIRST_LIFE: Duration = Duration::from_secs(60 * 60);
 
 impl Job<'_> {
     /// The hold begins at the present, which the backup has yet to reach.
     pub(crate) async fn create_hold(&self, manifest: &Manifest) -> Result<(), Error> {
-        let describe = |hold: &mut Hold| renew(hold, hold.position, manifest.through);
+        let describe = |hold: &mut Hold| renew(hold, hold.position + FIRST_LIFE, manifest.through);
         let create = async || {
             Ok(self
                 .holds()
@@ -50,7 +53,7 @@ impl Job<'_> {
                     false => written.through,
                 },
             );
-            renew(hold, now, next);
+            renew(hold, now + LIFE, next);
             Ok(hold.position)
         };
         self.transact(async || {
@@ -65,6 +68,17 @@ impl Job<'_> {
         self.transact(async || Ok(self.holds().release(&name_of(manifest)).await?))
             .await
             .map(drop)
+    }
+
+    /// For a `manifest` that could not be published. Its write may have landed all the same, so the hold
+    /// stays if the place now shows that manifest, or cannot be read.
+    pub(crate) async fn release_unpublished_hold(&self, manifest: &Manifest) {
+        if let Ok(found) = crate::read_manifest(self.repository).await
+            && found.is_none_or(|it| name_of(&it) != name_of(manifest))
+        {
+            let releasing = self.release_hold(manifest);
+            let _or_it_expires = self.cluster.host.timeout(NOTE_TIMEOUT, releasing).await;
+        }
     }
 
     /// Tells the cluster how far a manifest reaches, once that has been written. If this fails, the cluster
@@ -95,7 +109,7 @@ fn name_of(manifest: &Manifest) -> String {
     format!("{BACKUP_PREFIX}{:016x}", manifest.rows.name)
 }
 
-fn renew(hold: &mut Hold, now: Timestamp, reach: Timestamp) {
+fn renew(hold: &mut Hold, expiry: Timestamp, reach: Timestamp) {
     let noted = codec::decode(&hold.detail).unwrap_or_default();
-    (hold.expires, hold.detail) = (Some(now + LIFE), codec::encode(&reach.max(noted)));
+    (hold.expires, hold.detail) = (Some(expiry), codec::encode(&reach.max(noted)));
 }

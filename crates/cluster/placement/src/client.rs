@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Address, Generation, Host, NodeId, SharedCell, Signal};
-use futures_util::future::{join_all, select_ok};
+use futures_util::future::select_ok;
 use rpc::{CallError, Links, Server};
 
 use crate::edition::{Edition, Update};
@@ -15,7 +15,8 @@ use crate::messages::{
 };
 use crate::room::{Room, SharedRoom};
 use crate::{
-    ClusterMap, ClusterStatus, Membership, NodeInfo, Refusal, Reporter, Role, Survey, Unavailable,
+    ClusterMap, ClusterStatus, Incarnation, Membership, NodeInfo, Refusal, Reporter, Role, Survey,
+    Unavailable,
 };
 
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(500);
@@ -154,17 +155,19 @@ impl Client {
         Ok(survey.status())
     }
 
-    /// [`Incarnation::lossless_since`](crate::Incarnation::lossless_since), from any oracle that has
-    /// reached the `present` generation. `None` if none answers so.
-    pub async fn lossless_since(&self, present: Generation) -> Option<Generation> {
+    /// What the last recovery decided, from the first oracle to answer that has reached the `present`
+    /// generation and is not fenced. `None` if none answers so.
+    pub async fn incarnation(&self, present: Generation) -> Option<Incarnation> {
         let map = self.map();
-        let ask = |oracle| self.0.links.to(&oracle).call(&AskIncarnation, TIMEOUT);
-        let answers = join_all(map.oracles().into_iter().map(ask)).await;
-        (answers.into_iter().flatten().flatten())
-            .filter(|it| it.cluster == map.cluster() && it.generation >= present)
-            .filter(|it| !it.generation.is_fenced())
-            .map(|it| it.lossless_since())
-            .max()
+        let is_current = |it: &Incarnation| {
+            it.cluster == map.cluster() && it.generation >= present && !it.generation.is_fenced()
+        };
+        let ask = |oracle| {
+            let call = self.0.links.to(&oracle).call(&AskIncarnation, TIMEOUT);
+            Box::pin(async move { call.await.ok().flatten().filter(is_current).ok_or(()) })
+        };
+        let answer = select_ok(map.oracles().into_iter().map(ask)).await;
+        answer.ok().map(|(incarnation, _slower)| incarnation)
     }
 
     pub(crate) fn absorb(&self, update: Update) {

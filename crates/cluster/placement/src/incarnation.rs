@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use base::{ClusterId, Generation, GroupId, NodeId, Timestamp};
+use base::{ClusterId, Generation, GroupId, NodeId, Term, Timestamp};
 use multiraft::Position;
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +28,7 @@ pub struct Incarnation {
     /// accepted that its transaction may be left in part.
     pub written_off: Timestamp,
     /// While it is fenced: where each last copy's log ended, before it went on alone. See also [`Self::FORK`],
-    /// [`Self::unwitnessed_losses`] and [`Self::lossless_since`], which are kept here
+    /// [`Self::unwitnessed_losses`], [`Self::unproven`] and [`Self::lossless_since`], which are kept here
     /// since this struct can gain no field.
     pub last_copies: BTreeMap<GroupId, Position>,
 }
@@ -86,6 +86,30 @@ impl Incarnation {
         self.last_copies.insert(Self::LOSSLESS_SINCE, noted);
     }
 
+    /// Stays among the last copies for good. Its term and its index are the two ends of a span of time.
+    const UNPROVEN: GroupId = GroupId::REINSTATEMENTS;
+
+    /// One span that covers every moment whose commits a recovery has kept without proof that it had all of them.
+    pub fn unproven(&self) -> Option<Gap> {
+        let span = self.last_copies.get(&Self::UNPROVEN)?;
+        Some(Gap {
+            cut: Timestamp(span.term.0),
+            resumed: Timestamp(span.index),
+        })
+    }
+
+    /// Widens the [unproven](Self::unproven) span to cover a later one.
+    pub fn note_unproven(&mut self, later: Gap) {
+        let cut = self
+            .unproven()
+            .map_or(later.cut, |it| it.cut.min(later.cut));
+        let span = Position {
+            term: Term(cut.0),
+            index: later.resumed.0,
+        };
+        self.last_copies.insert(Self::UNPROVEN, span);
+    }
+
     /// Whether the oracle and a shard both go on from last copies, so that neither can show what the other lacks.
     pub fn lacks_witnesses(&self) -> bool {
         self.last_copies.contains_key(&GroupId::ORACLE)
@@ -99,7 +123,7 @@ impl Incarnation {
             index,
             ..Position::ORIGIN
         };
-        self.last_copies.clear();
+        self.last_copies.retain(|group, _| *group == Self::UNPROVEN);
         (self.last_copies).extend((index > 0).then_some((Self::UNWITNESSED_LOSSES, count)));
     }
 

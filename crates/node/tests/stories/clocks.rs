@@ -74,6 +74,8 @@ fn the_leap_of_an_oracle_that_restarts_and_is_recovered_ages_no_snapshot() {
         let [snapshot] = integers(&mut connection, "SELECT ledgerline.now()").await;
         let taken = cluster.sim.now();
         add_to_every_row(cluster).await;
+        // So that the recovery can show the snapshot to be whole.
+        cluster.sim.sleep(crate::last_copy::RESOLVING).await;
 
         cluster.crash(&everyone());
         let mut config = cluster.config("oracle-3");

@@ -10,7 +10,7 @@ use base::Address;
 use node::{Admin, ClusterStatus, Config, InitError, InitOptions, Node, NodeState, NodeStatus};
 use node::{Later, RecoverError, RecoveryPlan, Role, Settings, StartError};
 use simhost::{Machine, Sim, Stream};
-use workload::connection::{Connection, Login};
+use workload::connection::{Connection, Error, Login};
 
 pub const ORACLES: [&str; 3] = ["oracle-1", "oracle-2", "oracle-3"];
 pub const DATA: [&str; 3] = ["data-1", "data-2", "data-3"];
@@ -24,6 +24,39 @@ pub struct Cluster<'a> {
     machines: RefCell<BTreeMap<String, Machine>>,
     has_sized_founder: Cell<bool>,
     oracle_settings: RefCell<oracle::Settings>,
+}
+
+/// One run of a coordinator, which keeps all that it has cached from one connection to the next.
+pub struct Coordinator<'a> {
+    sim: &'a Sim,
+    node: Node,
+    /// The clients' and its own.
+    machines: [Machine; 2],
+}
+
+impl Coordinator<'_> {
+    pub async fn connect(&self) -> Connection<Stream> {
+        (Connection::open(self.dial(), &Login::default()).await).unwrap()
+    }
+
+    /// Replaces a connection that a recovery must have ended.
+    pub async fn reconnect(&self, connection: &mut Connection<Stream>) {
+        assert_ended(connection, "SELECT ledgerline.now()").await;
+        *connection = self.connect().await;
+    }
+
+    fn dial(&self) -> Stream {
+        let [client, server] = &self.machines;
+        let (near, far) = self.sim.network().stream(client, server);
+        self.node.sql().unwrap().serve(far);
+        near
+    }
+}
+
+/// The connection must be lost, with no answer to `sql`, and no error that says it left no trace.
+pub async fn assert_ended(connection: &mut Connection<Stream>, sql: &str) {
+    let outcome = connection.query(sql).await;
+    assert!(matches!(outcome, Err(Error::Io(_))), "{outcome:?}");
 }
 
 /// Tells `story` under several seeds.
@@ -44,19 +77,6 @@ pub fn tell_catching(bugs: &[&'static str], story: impl AsyncFn(&Cluster) + Copy
         base::probe::plant(None);
         assert!(outcome.is_err(), "{bug} went unnoticed");
     }
-}
-
-/// The same for a bug that takes a race. The seed that catches it must pass without it.
-pub fn tell_catching_rarely(bug: &'static str, story: impl AsyncFn(&Cluster) + Copy + UnwindSafe) {
-    tell(story);
-    let run = move |seed| {
-        let sim = &Sim::new(seed);
-        sim.run(story(&Cluster::new(sim)));
-    };
-    base::probe::plant(Some(bug));
-    let caught = (0..40 * SEEDS).find(|&seed| std::panic::catch_unwind(move || run(seed)).is_err());
-    base::probe::plant(None);
-    run(caught.unwrap_or_else(|| panic!("{bug} went unnoticed")));
 }
 
 /// Three oracles, three data nodes and a coordinator.
@@ -199,11 +219,16 @@ impl<'a> Cluster<'a> {
 
     /// Starts a coordinator afresh, and opens a stream to it.
     pub async fn dial(&self, name: &str) -> Stream {
-        let node = self.launch(name, self.config(name)).await.unwrap();
-        let (client, server) = (self.machine("client"), self.machine(name));
-        let (near, far) = self.sim.network().stream(&client, &server);
-        node.sql().unwrap().serve(far);
-        near
+        self.coordinator(name).await.dial()
+    }
+
+    /// Starts a coordinator afresh, for a story that connects to it more than once.
+    pub async fn coordinator(&self, name: &str) -> Coordinator<'a> {
+        Coordinator {
+            sim: self.sim,
+            node: self.launch(name, self.config(name)).await.unwrap(),
+            machines: ["client", name].map(|it| self.machine(it)),
+        }
     }
 
     pub fn crash(&self, names: &[&str]) {

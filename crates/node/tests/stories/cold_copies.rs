@@ -438,12 +438,8 @@ fn a_recovery_that_shuts_out_no_node_still_fails_the_transactions_that_are_open(
         let plan = cluster.admin().go_back(|_| true).await.unwrap();
         assert!(plan.evicted.is_empty());
 
-        let read = reader.query("SELECT sum(n) FROM t").await;
-        let write = writer.query("UPDATE t SET n = 3; COMMIT").await;
-        for outcome in [read, write] {
-            let error = outcome.expect_err("it outlived the recovery");
-            assert!(format!("{error:?}").contains("40001"), "{error:?}");
-        }
+        crate::cluster::assert_ended(&mut reader, "SELECT sum(n) FROM t").await;
+        crate::cluster::assert_ended(&mut writer, "UPDATE t SET n = 3; COMMIT").await;
         assert_eq!(count(cluster).await, [20, 20]);
     });
 }

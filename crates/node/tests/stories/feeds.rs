@@ -1,12 +1,13 @@
 //! A change feed never goes on from a past that `recover` has discarded.
 
+use futures_util::future::join;
 use simhost::Stream;
 use workload::connection::Error;
 use workload::connection::feed::{Event, Feed};
 
 use crate::cluster::{Cluster, DATA, ORACLES, integers, tell, tell_catching};
 use crate::last_copy::{RESOLVING, add_to_every_row, fill, recover};
-use crate::whole_books::{fill_two_shards, leave_the_third_behind, lose_the_other_two, run};
+use crate::whole_books::{fill_two_shards, leave_the_third_behind, lose_the_other_two, now, run};
 
 async fn open(cluster: &Cluster<'_>, from: u64) -> Result<Feed<Stream>, Error> {
     let connection = cluster.connect_for_replication().await;
@@ -23,6 +24,20 @@ async fn set_up(cluster: &Cluster<'_>) -> (Vec<&'static str>, u64) {
     (lost, start)
 }
 
+async fn acknowledge_the_loss(cluster: &Cluster<'_>) {
+    let advance = "SELECT pg_replication_slot_advance(slot_name, confirmed_flush_lsn) FROM pg_replication_slots";
+    run(cluster, advance).await;
+}
+
+async fn assert_refused(cluster: &Cluster<'_>, from: u64, reason: &str) {
+    let resumed = async { transaction(&mut open(cluster, from).await?).await };
+    let refusal = resumed.await.unwrap_err();
+    assert!(
+        refusal.has_code("55000") && refusal.to_string().contains(reason),
+        "{refusal}"
+    );
+}
+
 /// The new values of `n`, and the LSN of the end.
 async fn transaction(feed: &mut Feed<Stream>) -> Result<(Vec<String>, u64), Error> {
     let mut values = Vec::new();
@@ -37,7 +52,7 @@ async fn transaction(feed: &mut Feed<Stream>) -> Result<(Vec<String>, u64), Erro
 
 #[test]
 fn a_consumer_that_was_given_a_discarded_commit_is_refused() {
-    tell(async |cluster| {
+    tell_catching(&["resume-a-slot-across-a-loss"], async |cluster| {
         let (lost, start) = set_up(cluster).await;
         add_to_every_row(cluster).await;
         let mut feed = open(cluster, 0).await.unwrap();
@@ -48,25 +63,20 @@ fn a_consumer_that_was_given_a_discarded_commit_is_refused() {
         run(cluster, "UPDATE t SET n = 7").await;
 
         assert!(transaction(&mut feed).await.is_err());
-        for from in [end, 0] {
-            let resumed = async { transaction(&mut open(cluster, from).await?).await };
-            let refusal = resumed.await.unwrap_err();
-            assert!(
-                refusal.has_code("55000") && refusal.to_string().contains("recover"),
-                "{refusal}"
-            );
+        for from in [end, start, 0] {
+            assert_refused(cluster, from, "before `ledgerline recover`").await;
         }
+        acknowledge_the_loss(cluster).await;
+        assert_refused(cluster, end, "this consumer had gone past").await;
         let resumed = transaction(&mut open(cluster, start).await.unwrap()).await;
         assert_eq!(resumed.unwrap().0, ["7"; 20]);
     });
-    assert!(base::probe::has_reached(
-        "changes: a stream meets a recovery"
-    ));
 }
 
+/// The slot goes back to a moment when this consumer already had it, and so still bears its lease's token.
 #[test]
-fn the_half_of_a_discarded_commit_that_was_read_ahead_is_never_given() {
-    tell_catching(&["merge-across-a-recovery"], async |cluster| {
+fn a_slot_whose_consumer_had_confirmed_a_discarded_commit_goes_on_once_it_is_advanced() {
+    tell_catching(&["save-a-lease-across-a-loss"], async |cluster| {
         let [lost, _] = fill_two_shards(cluster).await;
         run(cluster, "CREATE PUBLICATION p FOR TABLE t").await;
         run(
@@ -74,18 +84,72 @@ fn the_half_of_a_discarded_commit_that_was_read_ahead_is_never_given() {
             "SELECT pg_create_logical_replication_slot('s', 'pgoutput')",
         )
         .await;
-        let mut feed = open(cluster, 0).await.unwrap();
-        let mut writer = cluster.connect().await;
-        cluster.sim.sleep(RESOLVING).await;
-        // The shard is lost before it resolves again, so the feed stops short of all that is discarded.
-        cluster.crash(&lost[2..]);
-        writer.query("UPDATE t SET n = 6").await.unwrap();
+        let (mut feed, host) = (open(cluster, 0).await.unwrap(), cluster.sim.host());
+        leave_the_third_behind(cluster, &lost).await;
+        add_to_every_row(cluster).await;
+        let (_, end) = transaction(&mut feed).await.unwrap();
+        feed.confirm(end).unwrap();
+        assert!((host.timeout(RESOLVING, transaction(&mut feed)).await).is_err());
         lose_the_other_two(cluster, &lost);
         cluster.settled().await;
         recover(cluster).await;
         run(cluster, "UPDATE t SET n = 7").await;
-        assert_eq!(transaction(&mut feed).await.unwrap().0, ["7"; 20]);
+
+        assert!(transaction(&mut feed).await.is_err());
+        // Its lease has time for a last renewal, before the next connection restarts its coordinator.
+        cluster.sim.sleep(RESOLVING).await;
+        acknowledge_the_loss(cluster).await;
+        let resumed = transaction(&mut open(cluster, 0).await.unwrap()).await;
+        assert_eq!(resumed.unwrap().0, ["7"; 20]);
     });
+}
+
+/// A feed's connection ends with such a recovery, so this reads the stream as a backup does.
+#[test]
+fn the_half_of_a_discarded_commit_that_was_read_ahead_is_never_given() {
+    tell_catching(&["merge-across-a-recovery"], async |cluster| {
+        let [lost, _] = fill_two_shards(cluster).await;
+        let access = cluster.admin().access().await.unwrap();
+        let (router, start) = (access.coordinator.router(), now(cluster).await);
+        let mut stream = changes::Stream::after(router, start, changes::Filter::default());
+        let read_twenty_rows = async {
+            let mut commits = Vec::new();
+            while commits.len() < 20 {
+                match stream.next().await {
+                    Ok(batch) => {
+                        let changes = batch.changes.iter();
+                        let rows =
+                            changes.filter(|it| it.key.table() >= engine::Image::FIRST_USER_TABLE);
+                        commits.extend(rows.map(|it| it.commit));
+                    }
+                    Err(changes::StreamError::Unavailable) => {
+                        cluster.sim.sleep(RESOLVING / 15).await
+                    }
+                    Err(error) => panic!("{error}"),
+                }
+            }
+            commits
+        };
+        let lose_one_update_and_make_another = async {
+            let mut writer = cluster.connect().await;
+            cluster.sim.sleep(RESOLVING).await;
+            // The shard is lost before it resolves again, so the stream stops short of all that is discarded.
+            cluster.crash(&lost[2..]);
+            writer.query("UPDATE t SET n = 6").await.unwrap();
+            lose_the_other_two(cluster, &lost);
+            cluster.settled().await;
+            recover(cluster).await;
+            let mut writer = cluster.connect().await;
+            writer.query("UPDATE t SET n = 7").await.unwrap();
+            let [kept] = integers(&mut writer, "SELECT ledgerline.last_commit_timestamp()").await;
+            base::Timestamp(kept as u64)
+        };
+        let (commits, kept) = join(read_twenty_rows, lose_one_update_and_make_another).await;
+        assert_eq!(commits, [kept; 20]);
+    });
+    assert!(base::probe::has_reached(
+        "changes: a stream meets a recovery"
+    ));
 }
 
 #[test]
@@ -105,13 +169,10 @@ fn no_consumer_goes_on_across_a_recovery_that_keeps_parts_of_commits() {
         run(cluster, "UPDATE t SET n = 7").await;
 
         assert!(transaction(&mut feed).await.is_err());
+        assert_refused(cluster, start, "before `ledgerline recover`").await;
+        acknowledge_the_loss(cluster).await;
         for from in [end, start, 0] {
-            let resumed = async { transaction(&mut open(cluster, from).await?).await };
-            let refusal = resumed.await.unwrap_err();
-            assert!(
-                refusal.has_code("55000") && refusal.to_string().contains("ledgerline recover"),
-                "{refusal}"
-            );
+            assert_refused(cluster, from, "ledgerline recover").await;
         }
         let mut connection = cluster.connect_for_replication().await;
         connection.create_slot("anew").await.unwrap();
@@ -124,7 +185,7 @@ fn no_consumer_goes_on_across_a_recovery_that_keeps_parts_of_commits() {
 
 /// If two oracles are lost with the data nodes, nothing shows that the last copies lack a commit.
 #[test]
-fn a_consumer_that_names_no_lsn_goes_on_only_if_a_recovery_is_known_to_have_lost_nothing() {
+fn a_slot_that_is_read_in_sql_goes_on_only_if_a_recovery_is_known_to_have_lost_nothing() {
     let take = "SELECT count(*) FROM pg_logical_slot_get_changes('s', NULL, NULL)";
     for is_lossless in [true, false] {
         tell(async move |cluster| {

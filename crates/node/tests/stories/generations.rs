@@ -250,9 +250,9 @@ fn nor_do_they_read_old_rows_before_they_have_been_told() {
 /// side is an oracle.
 async fn recover_on_both_sides(cluster: &Cluster<'_>, sides: [&[&str]; 2]) {
     fill(cluster).await;
-    let mut sessions = Vec::new();
-    for coordinator in ["coordinator-2", "coordinator-3"] {
-        sessions.push(cluster.connect_through(coordinator).await);
+    let mut coordinators = Vec::new();
+    for name in ["coordinator-2", "coordinator-3"] {
+        coordinators.push(cluster.coordinator(name).await);
     }
     let machines = |side: usize| {
         let own = [
@@ -275,7 +275,9 @@ async fn recover_on_both_sides(cluster: &Cluster<'_>, sides: [&[&str]; 2]) {
     }
     cluster.sim.network().heal();
     cluster.sim.sleep(A_WHILE).await;
-    for session in &mut sessions {
+    let mut sessions = Vec::new();
+    for coordinator in &coordinators {
+        let session = sessions.push_mut(coordinator.connect().await);
         session.query("UPDATE t SET n = n + 1").await.unwrap();
     }
     for session in &mut sessions {

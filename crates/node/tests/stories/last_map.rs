@@ -261,7 +261,8 @@ fn from_an_oracle_that_was_behind_they_refill_only_on_an_order_and_no_definition
         fill(cluster).await;
         cluster.crash(&["oracle-3"]);
         cluster.settled().await;
-        let mut session = cluster.connect_through("coordinator-2").await;
+        let coordinator = cluster.coordinator("coordinator-2").await;
+        let mut session = coordinator.connect().await;
         let before = "CREATE TABLE before (id int)";
         session.query(before).await.unwrap();
         session.query("SELECT * FROM before").await.unwrap();
@@ -273,6 +274,7 @@ fn from_an_oracle_that_was_behind_they_refill_only_on_an_order_and_no_definition
         cluster.start(&ORACLES[..2]);
         let plan = recover(cluster).await;
         assert_eq!((plan.groups.len(), plan.evicted.len()), (2, 0));
+        coordinator.reconnect(&mut session).await;
         session.query("CREATE TABLE after (id int)").await.unwrap();
         session.query("SELECT * FROM before, after").await.unwrap();
         replace(cluster, &[]).await;
@@ -291,7 +293,8 @@ fn oracles_on_old_disks_that_all_lack_a_commit_go_on_only_on_an_order() {
             let copies = Vec::from_iter(old.iter().map(|it| cluster.machine(it).drive().copy()));
             cluster.crash(&["oracle-3"]);
             cluster.settled().await;
-            let mut session = cluster.connect_through("coordinator-2").await;
+            let coordinator = cluster.coordinator("coordinator-2").await;
+            let mut session = coordinator.connect().await;
             let before = "CREATE TABLE before (id int)";
             session.query(before).await.unwrap();
             session.query("SELECT * FROM before").await.unwrap();
@@ -306,6 +309,7 @@ fn oracles_on_old_disks_that_all_lack_a_commit_go_on_only_on_an_order() {
 
             let plan = recover(cluster).await;
             assert_eq!((plan.groups.len(), plan.evicted.len()), (2, 0));
+            coordinator.reconnect(&mut session).await;
             session.query("CREATE TABLE after (id int)").await.unwrap();
             session.query("SELECT * FROM before, after").await.unwrap();
             replace(cluster, &[]).await;

@@ -299,7 +299,8 @@ fn rows_that_are_sent_again_keep_each_transfer_whole_though_their_sender_crashes
 fn sequences_do_not_repeat_in_a_child_that_is_sent_its_rows_again() {
     tell(async |cluster| {
         start(cluster).await;
-        let mut connection = cluster.connect().await;
+        let coordinator = cluster.coordinator("coordinator-1").await;
+        let mut connection = coordinator.connect().await;
         let draw = |n| format!("SELECT nextval('s{n}')");
         for n in 0..8 {
             let create = format!("CREATE SEQUENCE s{n}");
@@ -310,6 +311,7 @@ fn sequences_do_not_repeat_in_a_child_that_is_sent_its_rows_again() {
             assert_eq!(integers(&mut connection, &draw(n)).await, [1]);
         }
         recover_from_the_one(cluster, CHILDREN).await;
+        coordinator.reconnect(&mut connection).await;
         for n in 0..8 {
             assert!(integers(&mut connection, &draw(n)).await > [1]);
         }

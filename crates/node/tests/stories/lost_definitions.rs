@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use base::ShardId;
+use coordinator::{Interruption, Isolation, TxnError};
 use futures_util::future::join;
 use node::{ClusterStatus, Later, Loss};
 use rpc::{Label, Method};
 use simhost::{Fate, Machine, Stream};
 use workload::connection::Connection;
 
-use crate::cluster::{A_WHILE, Cluster, ORACLES, Recover, integers, tell, tell_catching};
+use crate::cluster::{
+    A_WHILE, Cluster, ORACLES, Recover, assert_ended, integers, tell, tell_catching,
+};
 use crate::last_copy::RESOLVING;
 
 const DATA: [&str; 5] = ["data-1", "data-2", "data-3", "data-4", "data-5"];
@@ -75,8 +78,10 @@ async fn run(connection: &mut Connection<Stream>, sql: &str) {
 fn a_coordinator_forgets_a_definition_that_was_lost() {
     let bugs = &["recover-within-an-epoch", "go-by-the-count-of-the-news"];
     tell_catching(bugs, async |cluster| {
-        let mut first = fill(cluster).await;
-        let mut second = cluster.connect_through("coordinator-2").await;
+        fill(cluster).await;
+        let one = cluster.coordinator("coordinator-1").await;
+        let other = cluster.coordinator("coordinator-2").await;
+        let (mut first, mut second) = (one.connect().await, other.connect().await);
         let create = "CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE items (id int)";
         lose_two_copies(cluster, CATALOG, async {
             run(&mut first, create).await;
@@ -85,8 +90,11 @@ fn a_coordinator_forgets_a_definition_that_was_lost() {
         })
         .await;
         recover(cluster).await;
+        one.reconnect(&mut first).await;
+        other.reconnect(&mut second).await;
         // The second finds the catalog shorter than it was, and the first finds it as long.
-        assert!(second.query("SELECT * FROM items").await.is_err());
+        let refusal = second.query("SELECT * FROM items").await.unwrap_err();
+        assert!(refusal.has_code("42P01"), "{refusal}");
         run(&mut second, create).await;
         run(&mut first, "INSERT INTO orders VALUES (1)").await;
         let found = integers(&mut second, "SELECT count(*) FROM orders").await;
@@ -278,55 +286,91 @@ fn stall_between_transactions(cluster: &Cluster<'_>, mut commits: usize, befall:
     });
 }
 
-/// The builder's coordinator lives on, and must not rest its next step on one that was discarded.
 #[test]
-fn an_index_is_whole_whichever_step_of_its_build_is_discarded() {
-    // The bug shows only if the builder outruns its own coordinator's adopter, in about one seed of forty.
-    crate::cluster::tell_catching_rarely("build-on-what-was-discarded", async |cluster| {
-        let mut connection = fill(cluster).await;
-        let create = "CREATE TABLE u (id int PRIMARY KEY, n int); \
-                      INSERT INTO u SELECT id, id FROM generate_series(1, 100) id";
-        run(&mut connection, create).await;
-        let mut other = cluster.connect_through("coordinator-2").await;
-        let (coordinator, network) = (cluster.machine("coordinator-1"), cluster.sim.network());
-        // Its seeds go through the steps.
-        stall_between_transactions(cluster, 1 + cluster.sim.seed() as usize % 4, |_| {});
-        let disaster = async {
+fn an_index_is_whole_whichever_step_of_its_statements_build_is_discarded() {
+    tell(async |cluster| discard_a_step_of_a_build(cluster, false).await);
+}
+
+/// The recovery ends a statement's session. But an adopter lives on, and must not rest its next step on one that was discarded.
+#[test]
+fn an_index_is_whole_whichever_step_of_its_adopters_build_is_discarded() {
+    tell(async |cluster| discard_a_step_of_a_build(cluster, true).await);
+}
+
+async fn discard_a_step_of_a_build(cluster: &Cluster<'_>, is_adopted: bool) {
+    const BUILD: &str = "CREATE INDEX i ON u (n)";
+    let (coordinator, network) = (cluster.machine("coordinator-1"), cluster.sim.network());
+    fill(cluster).await;
+    let mut builder = cluster.coordinator("coordinator-1").await;
+    let mut connection = builder.connect().await;
+    let create = "CREATE TABLE u (id int PRIMARY KEY, n int); \
+                  INSERT INTO u SELECT id, id FROM generate_series(1, 100) id";
+    run(&mut connection, create).await;
+    if is_adopted {
+        stall_between_transactions(cluster, 1, |_| {});
+        let host = cluster.sim.host();
+        let begun = host.timeout(A_WHILE / 20, connection.query(BUILD));
+        assert!(begun.await.is_err());
+        cluster.crash(&["coordinator-1"]);
+        network.release();
+        builder = cluster.coordinator("coordinator-1").await;
+        connection = builder.connect().await;
+        run(&mut connection, "TABLE u").await;
+    }
+    let mut other = cluster.connect_through("coordinator-2").await;
+    // Its seeds go through the steps.
+    stall_between_transactions(cluster, 1 + cluster.sim.seed() as usize % 4, |_| {});
+    let disaster = async {
+        cluster.sim.sleep(A_WHILE / 10).await;
+        lose_two_copies(cluster, ShardId(0), async {
+            // So that the copy is behind, wherever the entries go.
+            run(&mut other, "DELETE FROM t").await;
+            cluster.crash(&["coordinator-2"]);
+            // An adopter that begins again first counts its adoption.
+            let extra = usize::from(is_adopted) * (cluster.sim.seed() as usize / 4 % 4);
+            stall_between_transactions(cluster, 1 + extra, Machine::pause);
             cluster.sim.sleep(A_WHILE / 10).await;
-            lose_two_copies(cluster, ShardId(0), async {
-                // So that the copy is behind, wherever the entries go.
-                run(&mut other, "DELETE FROM t").await;
-                cluster.crash(&["coordinator-2"]);
-                stall_between_transactions(cluster, 1, Machine::pause);
-                cluster.sim.sleep(A_WHILE / 10).await;
-            })
-            .await;
-            recover(cluster).await;
-            network.release();
-            coordinator.resume();
-        };
-        let (_built_or_not, ()) = join(connection.query("CREATE INDEX i ON u (n)"), disaster).await;
-        cluster.sim.sleep(2 * A_WHILE).await;
-        run(&mut connection, "CREATE INDEX IF NOT EXISTS i ON u (n)").await;
-        let entries = integers(&mut connection, "SELECT ledgerline.check_index('i')").await;
-        assert_eq!(entries, [100]);
-    });
+        })
+        .await;
+        recover(cluster).await;
+        network.release();
+        coordinator.resume();
+    };
+    let statement = async {
+        if !is_adopted {
+            let _built_or_not = connection.query(BUILD).await;
+        }
+    };
+    join(statement, disaster).await;
+    cluster.sim.sleep(2 * A_WHILE).await;
+    builder.reconnect(&mut connection).await;
+    run(&mut connection, "CREATE INDEX IF NOT EXISTS i ON u (n)").await;
+    let entries = integers(&mut connection, "SELECT ledgerline.check_index('i')").await;
+    assert_eq!(entries, [100]);
 }
 
 #[test]
 fn a_transaction_that_has_read_what_was_discarded_goes_no_further() {
     tell_catching(&["renew-a-discarded-snapshot"], async |cluster| {
         let mut connection = fill(cluster).await;
+        // A session is ended. A backup's or a background task's transaction must notice by itself.
+        let (access, mut sessionless) = (cluster.admin().access().await.unwrap(), None);
         lose_two_copies(cluster, ShardId(0), async {
             run(&mut connection, "DELETE FROM t").await;
             run(&mut connection, "BEGIN ISOLATION LEVEL READ COMMITTED").await;
             assert_eq!(integers(&mut connection, COUNT).await, [0]);
+            let txn = sessionless.insert(access.coordinator.begin().await.unwrap());
+            txn.isolate(Isolation::ReadCommitted);
         })
         .await;
         recover(cluster).await;
         cluster.sim.sleep(A_WHILE).await;
-        let refusal = connection.query("INSERT INTO t VALUES (0); COMMIT").await;
-        assert!(format!("{refusal:?}").contains("40001"), "{refusal:?}");
+        assert_ended(&mut connection, "INSERT INTO t VALUES (0); COMMIT").await;
+        let refusal = sessionless.unwrap().refresh().await.unwrap_err();
+        assert!(
+            matches!(refusal, TxnError::Interrupted(Interruption::Recovered)),
+            "{refusal}"
+        );
     });
 }
 

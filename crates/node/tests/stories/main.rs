@@ -33,6 +33,7 @@ mod reinstatements;
 mod rot;
 mod scale;
 mod serving;
+mod sessions;
 mod slow_coordinators;
 mod status;
 mod two_maps;

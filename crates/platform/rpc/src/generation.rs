@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use base::Generation;
+use tokio::sync::Notify;
 
 /// All of a node's threads share one.
 #[derive(Clone, Default)]
@@ -19,6 +20,9 @@ pub struct LatestGeneration(Arc<State>);
 #[derive(Default)]
 struct State {
     entered: AtomicU64,
+    /// The latest that was entered and is not fenced. It rises before `entered` does.
+    served: AtomicU64,
+    served_changed: Notify,
     heard: AtomicU64,
     follows_hearsay: AtomicBool,
 }
@@ -29,7 +33,28 @@ impl LatestGeneration {
     }
 
     pub fn enter(&self, generation: Generation) {
+        let is_newly_served =
+            !generation.is_fenced() && self.0.served.fetch_max(generation.0, SeqCst) < generation.0;
         self.0.entered.fetch_max(generation.0, SeqCst);
+        if is_newly_served {
+            self.0.served_changed.notify_waiters();
+        }
+    }
+
+    /// The latest generation in which clients are served. It stands still during a recovery.
+    pub fn served(&self) -> Generation {
+        Generation(self.0.served.load(SeqCst))
+    }
+
+    /// Waits until [`served`](Self::served) is later than `known`, and returns it.
+    pub async fn served_after(&self, known: Generation) -> Generation {
+        loop {
+            let changed = self.0.served_changed.notified();
+            match self.served() {
+                served if served > known => return served,
+                _ => changed.await,
+            }
+        }
     }
 
     /// From now on, enters each generation that it hears of. For a fenced one it takes the number
@@ -47,8 +72,11 @@ impl LatestGeneration {
     pub(crate) fn hear(&self, generation: Generation, is_ours: bool) {
         self.0.heard.fetch_max(generation.0, SeqCst);
         if is_ours && self.0.follows_hearsay.load(SeqCst) {
-            let is_kept_out = generation.is_fenced() && !base::planted!("serve-behind-the-fence");
-            self.enter(Generation(generation.0 - u64::from(is_kept_out)));
+            if generation.is_fenced() && !base::planted!("serve-behind-the-fence") {
+                self.0.entered.fetch_max(generation.0 - 1, SeqCst);
+            } else {
+                self.enter(generation);
+            }
         }
     }
 }

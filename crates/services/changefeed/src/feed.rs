@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::rc::Rc;
 
-use base::{Generation, LocalFuture};
+use base::LocalFuture;
 use catalog::Catalog;
 use coordinator::{Transaction, TxnError};
 use futures_lite::future::or;
@@ -27,8 +27,6 @@ pub trait History {
 
 pub struct Feed<'a> {
     lease: &'a Lease,
-    /// That in which it began.
-    generation: Generation,
     decoding: LocalFuture<'a, Result<Infallible, TxnError>>,
     chunks: mpsc::Receiver<Chunk>,
 }
@@ -50,10 +48,7 @@ impl<'a> Feed<'a> {
                 .await?;
         }
         let (start, (sender, chunks)) = (lease.start(from).await?, mpsc::channel(1));
-        let (generation, publications) = (
-            lease.slots().coordinator.generation(),
-            options.publications.clone(),
-        );
+        let publications = options.publications.clone();
         let output = Output::new(options, style, start, sender);
         let decoder = Decoder::open(
             Subscription {
@@ -68,7 +63,6 @@ impl<'a> Feed<'a> {
         let decoding = Box::pin(decoder.run());
         Ok(Self {
             lease,
-            generation,
             decoding,
             chunks,
         })
@@ -83,7 +77,6 @@ impl<'a> Feed<'a> {
         })
         .await?;
         self.lease.note_sent(chunk.resolved);
-        self.lease.enter(self.generation);
         Ok(chunk)
     }
 

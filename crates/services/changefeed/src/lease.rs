@@ -2,6 +2,10 @@
 //!
 //! A lease that is not renewed in time may pass to another consumer, who is given the same changes. So a
 //! transaction that has taken any commits only if the slot still bears its lease's token (`advance`).
+//!
+//! A recovery takes a slot back too, so nothing in the cluster can tell what its consumer was given. Nor can
+//! the LSN that a consumer names, which only says where to resend from. So after a recovery that may have lost
+//! commits, a slot gives nothing until somebody has advanced it, and a lease from before is never saved.
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
@@ -10,6 +14,7 @@ use std::time::Duration;
 use base::{Generation, Signal, Timestamp};
 use changes::Hold;
 use coordinator::{Interruption, TxnError};
+use placement::Incarnation;
 use types::{Lsn, SqlError, SqlState};
 
 use crate::sightings::Sightings;
@@ -28,6 +33,9 @@ struct State {
     name: String,
     plugin: Plugin,
     token: u64,
+    /// The generation in which it was acquired.
+    acquired_in: Generation,
+    /// See [`Slot::generation`].
     generation: Cell<Generation>,
     confirmed: Cell<Timestamp>,
     sent: Cell<Timestamp>,
@@ -52,14 +60,15 @@ impl Slots {
                 sent: hold.position,
             });
             slot.store_in(hold);
-            Ok((slot, hold.position))
+            Ok((slot, hold.position, self.coordinator.generation()))
         };
-        let (slot, position) = self.once_free(name, own, false, take).await?;
+        let (slot, position, acquired_in) = self.once_free(name, own, false, take).await?;
         let lease = Lease(Rc::new(State {
             slots: self.clone(),
             name: name.to_owned(),
             plugin: slot.plugin,
             token,
+            acquired_in,
             generation: slot.generation.into(),
             confirmed: position.into(),
             sent: position.into(),
@@ -100,26 +109,21 @@ impl Lease {
     /// The moment after which to go on, for a consumer that has all below `from`, or else says 0/0.
     pub(crate) async fn start(&self, from: Lsn) -> Result<Timestamp, TxnError> {
         let (own, state) = (&self.0, SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE);
-        let (now, generation) = (
-            own.slots.coordinator.now().await?,
-            own.slots.coordinator.generation(),
-        );
+        let now = own.slots.coordinator.now().await?;
         if from > lsn::after(now) {
             let message =
                 format!("requested starting point {from} is ahead of this cluster's position");
             return Err(SqlError::new(state, message).into());
         }
-        // A recovery takes the slot back too, so only the consumer can tell what it has been given.
-        if from == Lsn(0) && own.may_have_given_lost_commits(generation).await? {
-            let hint = "Commits that it gave may have been discarded. Start from the last LSN that you \
-                        have, or call pg_replication_slot_advance(), or make a new slot.";
-            let error = problem(
-                state,
-                &own.name,
-                "was last used before `ledgerline recover`",
-            );
-            return Err(error.with_hint(hint).into());
+        if let Some(recovery) = own
+            .loss_since(own.generation.get(), own.acquired_in)
+            .await?
+            && !base::planted!("resume-a-slot-across-a-loss")
+        {
+            let cut = recovery.gap_ahead_of(self.confirmed()).map(|gap| gap.cut);
+            return Err(unacknowledged_loss(&own.name, cut).into());
         }
+        own.generation.set(own.acquired_in);
         Ok(self.confirmed().max(lsn::passed_by(from)))
     }
 
@@ -137,12 +141,8 @@ impl Lease {
         self.0.confirmed.update(|confirmed| confirmed.max(moment));
     }
 
-    /// Notes that the consumer has nothing that a recovery before `generation` discarded.
-    pub(crate) fn enter(&self, generation: Generation) {
-        self.0.generation.set(generation);
-    }
-
     /// Passes over all from `position` to below `to`. Returns the moment that is then to be confirmed.
+    /// Its caller thereby acknowledges whatever earlier recoveries have lost.
     pub async fn skip(&self, position: Timestamp, to: Lsn) -> Result<Timestamp, TxnError> {
         let (coordinator, least) = (&self.0.slots.coordinator, lsn::after(position));
         if to < least {
@@ -151,7 +151,7 @@ impl Lease {
         }
         let moment = lsn::passed_by(to).min(coordinator.now().await?);
         self.note_sent(moment);
-        self.enter(coordinator.generation());
+        self.0.generation.set(self.0.acquired_in);
         Ok(moment)
     }
 
@@ -194,18 +194,18 @@ impl State {
         }
     }
 
-    async fn may_have_given_lost_commits(&self, present: Generation) -> Result<bool, TxnError> {
-        if self.generation.get() == present {
-            return Ok(false);
+    /// What the last recovery decided, if any between the `earlier` generation and the `present` one may have lost commits.
+    async fn loss_since(
+        &self,
+        earlier: Generation,
+        present: Generation,
+    ) -> Result<Option<Incarnation>, TxnError> {
+        if earlier == present {
+            return Ok(None);
         }
-        let since = self
-            .slots
-            .coordinator
-            .router()
-            .lossless_since(present)
-            .await;
-        let since = since.ok_or(TxnError::Interrupted(Interruption::OracleUnavailable))?;
-        Ok(self.generation.get() < since)
+        let latest = self.slots.coordinator.router().incarnation(present).await;
+        let latest = latest.ok_or(TxnError::Interrupted(Interruption::OracleUnavailable))?;
+        Ok(Some(latest).filter(|it| earlier < it.lossless_since()))
     }
 
     fn end(&self) {
@@ -234,16 +234,38 @@ impl State {
 
     /// Advances the slot, and renews the lease unless it has ended. Returns whether the slot was still its.
     async fn save(&self) -> Result<bool, TxnError> {
+        let coordinator = &self.slots.coordinator;
+        let present = coordinator.generation();
+        if self.loss_since(self.acquired_in, present).await?.is_some()
+            && !base::planted!("save-a-lease-across-a-loss")
+        {
+            return Ok(false);
+        }
         let save = |holds: &mut Vec<Hold>, now| {
+            // The edit may have waited out another recovery.
+            if coordinator.generation() != present {
+                return Err(TxnError::Interrupted(Interruption::Recovered));
+            }
             let until = (!self.has_ended.get()).then_some(now + LIFE);
-            self.store_in(holds, self.confirmed.get(), until)
+            Ok(self.store_in(holds, self.confirmed.get(), until).is_some())
         };
-        (self
-            .slots
-            .holds()
-            .edit(|holds, now| Ok(save(holds, now).is_some())))
-        .await
+        (self.slots.holds().edit(|holds, now| Ok(save(holds, now)))).await?
     }
+}
+
+/// `cut` is the last moment that was kept, if the cluster went back to one.
+fn unacknowledged_loss(name: &str, cut: Option<Timestamp>) -> SqlError {
+    let detail = match cut.map(lsn::after) {
+        Some(lsn) => format!(
+            "It discarded the commits after {lsn}, and the consumer may have been given some."
+        ),
+        None => "It may have lost commits that the consumer was given.".to_owned(),
+    };
+    let hint = "Take any such commits out of the consumer's copy, and then advance the slot to its \
+                confirmed_flush_lsn with pg_replication_slot_advance(). Or start again from a new slot's snapshot.";
+    let state = SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE;
+    (problem(state, name, "was last used before `ledgerline recover`").with_detail(detail))
+        .with_hint(hint)
 }
 
 pub fn invalidated(name: &str) -> SqlError {

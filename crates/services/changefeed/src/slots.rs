@@ -51,7 +51,7 @@ pub struct Slot {
     pub plugin: Plugin,
     /// If it is temporary, the pid of its session.
     pub keeper: Option<i32>,
-    /// That in which it was last read or advanced.
+    /// The generation in which it was last read or advanced. Its consumer knows of all earlier losses.
     pub generation: Generation,
     pub user: Option<User>,
     /// From cluster version 7, these are stored after the rest.

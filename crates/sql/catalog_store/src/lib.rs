@@ -71,7 +71,7 @@ pub use reclaim::reclaim_dropped_storage;
 pub use routine_view::RoutineView;
 pub use rows::{TableRows, duplicate_in};
 pub use sponsor::{Shield, Sponsor};
-pub use temporary::uses_temporary;
+pub use temporary::{Lease as TemporaryLease, uses_temporary};
 
 /// That of an imported snapshot is not known.
 fn snapshot_epoch(txn: &dyn Txn) -> Option<CatalogEpoch> {

@@ -45,6 +45,8 @@ pub struct SessionState {
     pub login: Rc<catalog::Role>,
     pub database: String,
     pub database_oid: Oid,
+    /// The generation in which it logged in.
+    pub(crate) generation: base::Generation,
     /// What its client knows as its process ID.
     pub connection_id: i32,
     pub(crate) placement: placement::Client,

@@ -3,6 +3,9 @@
 //! A statement's replies are taken back when its transaction is run again. These must be neither lost nor
 //! repeated then, so they wait here, outside both the session's undo and the connection's output. The
 //! connection sends them between transactions: before it says that it is ready, or at once if it is idle.
+//!
+//! A *dismissal* is no such message. A driver takes an error before ReadyForQuery for the answer to its
+//! request, which may have committed. So the connection heeds one only once it is idle.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -21,8 +24,6 @@ pub enum Unsolicited {
     Warning(SqlError),
     /// A notification, with the charge for the memory that it takes while it waits.
     Notification(Rc<Notification>, Charge),
-    /// The session has missed a message, so its connection must end with this error.
-    Dismissal(SqlError),
 }
 
 /// The queue of one session. Its clones share it.
@@ -38,29 +39,42 @@ struct Shared {
 
 #[derive(Default)]
 struct Waiting {
-    /// Oldest first. A dismissal is always alone.
+    /// Oldest first. Empty after a dismissal.
     messages: VecDeque<Unsolicited>,
     /// What the notifications among them are charged for.
     bytes: usize,
+    dismissal: Option<Box<SqlError>>,
 }
 
 impl Unsolicited {
     fn charged_bytes(&self) -> usize {
         match self {
             Self::Notification(_, charge) => charge.bytes(),
-            Self::Warning(_) | Self::Dismissal(_) => 0,
+            Self::Warning(_) => 0,
         }
     }
 }
 
 impl UnsolicitedQueue {
-    /// A dismissal replaces all that is waiting, and nothing is queued behind it.
+    /// For a session that has missed a message, and must end with this error. All that is waiting is
+    /// dropped, and so is all that comes later.
+    pub fn dismiss(&self, last_words: SqlError) {
+        let mut waiting = self.0.waiting.borrow_mut();
+        *waiting = Waiting {
+            dismissal: (waiting.dismissal.take()).or_else(|| Some(last_words.into())),
+            ..Waiting::default()
+        };
+        self.0.reader.wake();
+    }
+
+    pub fn dismissal(&self) -> Option<SqlError> {
+        self.0.waiting.borrow().dismissal.as_deref().cloned()
+    }
+
     pub(crate) fn push(&self, message: Unsolicited) {
         let mut waiting = self.0.waiting.borrow_mut();
-        if matches!(waiting.messages.front(), Some(Unsolicited::Dismissal(_))) {
+        if waiting.dismissal.is_some() {
             return;
-        } else if matches!(message, Unsolicited::Dismissal(_)) {
-            *waiting = Waiting::default();
         }
         waiting.bytes += message.charged_bytes();
         waiting.messages.push_back(message);
@@ -69,7 +83,9 @@ impl UnsolicitedQueue {
 
     /// Drops the waiting notifications that are not wanted.
     pub(crate) fn retain_notifications(&self, is_wanted: impl Fn(&Notification) -> bool) {
-        let Waiting { messages, bytes } = &mut *self.0.waiting.borrow_mut();
+        let Waiting {
+            messages, bytes, ..
+        } = &mut *self.0.waiting.borrow_mut();
         messages.retain(|it| !matches!(it, Unsolicited::Notification(it, _) if !is_wanted(it)));
         *bytes = messages.iter().map(Unsolicited::charged_bytes).sum();
     }
@@ -102,11 +118,11 @@ impl UnsolicitedQueue {
         Some(message)
     }
 
-    /// Resolves once a message is waiting.
+    /// Resolves once a message is waiting, or the session has been dismissed.
     pub async fn arrival(&self) {
         poll_fn(|context| {
             self.0.reader.register(context.waker());
-            if self.is_empty() {
+            if self.is_empty() && self.dismissal().is_none() {
                 Poll::Pending
             } else {
                 Poll::Ready(())

@@ -1,4 +1,4 @@
-//! The three ways in which serving a message can go wrong.
+//! The ways in which serving a message can go wrong.
 
 use std::io;
 
@@ -11,6 +11,8 @@ pub enum Error {
     Statement(Failure),
     /// The client is told why, and the connection ends.
     Fatal(SqlError),
+    /// The client is warned why, and the connection ends with no word on what it has asked for.
+    Severed(SqlError),
     /// The client has gone.
     Closed,
 }

@@ -20,6 +20,7 @@ mod error;
 pub mod fuzz;
 mod negotiation;
 mod quota;
+mod recoveries;
 mod service;
 mod socket;
 mod startup;

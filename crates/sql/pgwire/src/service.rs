@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, AtomicU16, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
-use std::task::Poll;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use base::{HashMap, Host};
@@ -23,6 +23,7 @@ use types::{SqlError, SqlState};
 use crate::admission::Admission;
 use crate::authentication::Caller;
 use crate::error::Error;
+use crate::recoveries::Recoveries;
 use crate::socket;
 use crate::socket::HangUp;
 use crate::startup;
@@ -67,6 +68,7 @@ pub struct Service {
     pub(crate) settings: Settings,
     pub(crate) seats: Arc<Seats>,
     pub(crate) admission: Rc<Admission>,
+    pub(crate) recoveries: Rc<Recoveries>,
 }
 
 impl Service {
@@ -74,6 +76,7 @@ impl Service {
         host.spawn(review_logins(host.clone(), engine.clone(), seats.clone()));
         Self {
             host: host.clone(),
+            recoveries: Recoveries::watch(host, &engine, &seats),
             engine,
             admission: Admission::new(settings.max_running, settings.queue_timeout).into(),
             settings,
@@ -268,6 +271,10 @@ impl Seats {
 
     fn announce(&self, news: &AtomicBool) {
         news.store(true, Ordering::SeqCst);
+        self.wake_all();
+    }
+
+    pub(crate) fn wake_all(&self) {
         for cancellation in self.taken().values() {
             cancellation.waiter.wake();
         }
@@ -319,6 +326,12 @@ impl Seat {
     pub fn signaller(&self) -> impl Fn(Signal) + use<> {
         let cancellation = self.cancellation.clone();
         move |signal| cancellation.signal(signal)
+    }
+
+    /// The way to have the connection's task woken by news for all seats.
+    pub fn waker_slot(&self) -> impl Fn(&Waker) + use<> {
+        let cancellation = self.cancellation.clone();
+        move |waker| cancellation.waiter.register(waker)
     }
 
     pub fn add_to_footprint(&self, footprint: &mut base::prefetch::Footprint) {

@@ -267,6 +267,15 @@ impl Output {
         self.tentative.take_if(|it| it.end > mark.length);
     }
 
+    /// Takes back all that has not begun to be sent, since some of it may be provisional.
+    pub fn discard_unsent(&mut self) {
+        if self.sent_bytes == 0 {
+            self.replies.bytes.clear();
+            self.gaps.clear();
+            self.tentative = None;
+        }
+    }
+
     /// Lets the reply that follows `mark` be retracted, until it is sent or confirmed.
     pub fn make_tentative(&mut self, mark: Mark) {
         self.tentative = Some(mark.length..self.replies.bytes.len());

@@ -39,8 +39,15 @@ pub async fn serve(
 ) {
     let is_encrypted = caller.is_some();
     let Err(ending) = converse(&service, from, caller, &mut input, &mut output).await;
-    if let Error::Statement(Failure { error, .. }) | Error::Fatal(error) = ending {
-        output.replies.report(Severity::Fatal, &error);
+    let last_words = match ending {
+        Error::Statement(Failure { error, .. }) | Error::Fatal(error) => {
+            Some((Severity::Fatal, error))
+        }
+        Error::Severed(warning) => Some((Severity::Warning, warning)),
+        Error::Closed => None,
+    };
+    if let Some((severity, report)) = last_words {
+        output.replies.report(severity, &report);
         let _ = service.host.timeout(FAREWELL_TIMEOUT, output.flush()).await;
     }
     // Only by this does libpq know that its request to cancel has been heard.

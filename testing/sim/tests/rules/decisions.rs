@@ -119,6 +119,42 @@ fn a_decision_that_goes_unanswered_is_unknown_and_neither_retried_nor_rolled_bac
 }
 
 #[test]
+fn an_unknown_outcome_ends_the_connection_only_if_the_transaction_changed_the_session() {
+    let changes = [
+        "SET application_name = 'new'",
+        "LISTEN jobs",
+        "CREATE TEMP TABLE staged (n int)",
+        "DECLARE held CURSOR WITH HOLD FOR SELECT 1",
+    ];
+    let others = [
+        "SELECT 1",
+        "SET LOCAL application_name = 'new'",
+        "SET TRANSACTION READ WRITE",
+        "DECLARE brief CURSOR FOR SELECT 1",
+        "PREPARE one AS SELECT 1",
+        "NOTIFY jobs",
+        "INSERT INTO older VALUES (1)",
+    ];
+    for step in changes.iter().chain(&others) {
+        let ends = changes.contains(step);
+        let bugs = Vec::from_iter(ends.then_some("roll-back-a-session-in-doubt"));
+        tell_catching(&bugs, async |bank| {
+            let (cluster, mut teller) = (&bank.cluster, bank.teller().await);
+            let earlier = "SET work_mem = '8MB'; LISTEN older; CREATE TEMP TABLE older (n int)";
+            teller.run(earlier).await.unwrap();
+            let work = format!("BEGIN; UPDATE accounts SET balance = 7; {step}");
+            teller.run(&work).await.unwrap();
+            let decision = Passage::Sent(Method::LogDecisions);
+            divert(cluster, &cluster.coordinators[0], decision, Fate::Hold);
+            assert_eq!(state(teller.run("COMMIT").await), "40003", "{step}");
+            cluster.heal();
+            bank.settled().await;
+            assert_eq!(teller.run("TABLE older").await.is_err(), ends, "{step}");
+        });
+    }
+}
+
+#[test]
 fn a_commit_that_loses_to_a_logged_abort_is_run_again_under_a_new_name() {
     tell_catching(&["last-decision-wins"], async |bank| {
         let (cluster, coordinator) = (&bank.cluster, &bank.cluster.coordinators[0]);

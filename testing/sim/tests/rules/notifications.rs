@@ -99,7 +99,12 @@ fn a_listener_that_never_leaves_its_transaction_harms_only_itself() {
         for _ in 0..9 {
             sender.run(&flood(1000)).await.unwrap();
         }
-        assert_eq!(state(stuck.run("COMMIT").await), "53200");
+        // An error for the COMMIT would say that it had left no trace.
+        stuck.run("COMMIT").await.unwrap();
+        assert_eq!(
+            bank.within(SECOND, stuck.client.last_words()).await,
+            "53200"
+        );
     });
 }
 

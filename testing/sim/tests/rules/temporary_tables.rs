@@ -68,16 +68,22 @@ fn a_silent_coordinators_are_reclaimed_and_it_is_told_so_while_an_idle_sessions_
         bank.settled().await;
         let of_the_idle = stored_rows(bank);
         silenced.run(CREATE).await.unwrap();
+        let mut drawer = bank.teller().await;
+        (drawer.run("CREATE TEMP TABLE numbered (id serial)").await).unwrap();
         bank.cluster.coordinators[0].pause();
         bank.sim.sleep(PAST_THE_LEASE).await;
         assert_eq!(stored_rows(bank), of_the_idle);
         assert_eq!(count(&mut idle).await, 20);
+        // It names nothing temporary until it runs, and it runs before the lease is next renewed.
+        let draw = "SELECT nextval(pg_get_serial_sequence('numbered', 'id'))";
+        let drawing = bank.stalled(SECOND, drawer.run(draw)).await;
+        let reading = bank.stalled(SECOND, silenced.run("TABLE t")).await;
         bank.cluster.coordinators[0].resume();
-        bank.sim.sleep(SECOND).await;
-        assert_eq!(state(silenced.run("TABLE t").await), "55000");
-        silenced.run("DISCARD TEMP").await.unwrap();
-        silenced.run(CREATE).await.unwrap();
-        assert_eq!(count(&mut silenced).await, 20);
+        assert_eq!(state(drawing.await), "08006");
+        assert_eq!(state(reading.await), "08006");
+        for mut ended in [drawer, silenced] {
+            assert!(ended.run("DISCARD TEMP").await.is_err());
+        }
     });
 }
 

@@ -455,7 +455,12 @@ impl<Confirm: FnMut(&RecoveryPlan) -> bool> Recovery<'_, Confirm> {
         self.whole_at = (scene.likely_cut(fence.incarnation()))
             .filter(|_| !base::planted!("reclaim-only-by-tombstones"));
         export::note_listed(&fence.links, &set_aside).await;
-        fence.lift(scene.survey, judgement, now.timestamp);
+        fence.lift(
+            scene.survey,
+            judgement,
+            self.agreed.unproven_after,
+            now.timestamp,
+        );
         self.admin.reopen(fence, &scene.lost_groups()).await?;
         Ok(true)
     }

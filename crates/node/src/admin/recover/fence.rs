@@ -6,7 +6,7 @@ use base::{Generation, GroupId, Host, Timestamp};
 use futures_util::future::join_all;
 use multiraft::Position;
 use placement::messages::{AskIncarnation, Reincarnate, TIMEOUT};
-use placement::{ClusterMap, Finding, Incarnation, Prognosis, Report, Role, Survey};
+use placement::{ClusterMap, Finding, Gap, Incarnation, Prognosis, Report, Role, Survey};
 use rpc::Links;
 
 use super::moment::{Judgement, leaders};
@@ -74,7 +74,14 @@ impl Fence {
     }
 
     /// Begins the incarnation in which clients are served again. No node knows of it until it is spread.
-    pub fn lift(&mut self, survey: &Survey, judgement: Judgement, now: Timestamp) {
+    /// `unproven_after` is the last moment up to which the cluster is known to be whole, unless that is so of all.
+    pub fn lift(
+        &mut self,
+        survey: &Survey,
+        judgement: Judgement,
+        unproven_after: Option<Timestamp>,
+        now: Timestamp,
+    ) {
         assert!(self.is_up(), "only a fenced cluster is judged");
         let mut next = self.with_evictions(survey);
         next.generation = self.next_generation(survey, false);
@@ -85,6 +92,9 @@ impl Fence {
         );
         match judgement {
             Judgement::Pending => unreachable!("a fence is lifted only once it is judged"),
+            Judgement::Whole if let Some(cut) = unproven_after => {
+                next.note_unproven(Gap { cut, resumed: now });
+            }
             Judgement::Whole if self.incarnation.lacks_witnesses() => {}
             Judgement::Whole => next.note_lossless_since(self.incarnation.lossless_since()),
             Judgement::KeepLater => next.written_off = now,

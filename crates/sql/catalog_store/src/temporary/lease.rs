@@ -6,13 +6,13 @@
 //!
 //! An expiry is a timestamp of the oracle's, so a snapshot before it is also before those tombstones,
 //! and shows every row. A session that was paused or cut off for longer finds that it cannot renew,
-//! and fails. It never takes a reclaimed table for an empty one.
+//! and ends. It never takes a reclaimed table for an empty one.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Key, Signal, TableId, Timestamp};
+use base::{Host, Instant, Key, Signal, TableId, Timestamp};
 use coordinator::{Aim, Change, Coordinator, Mode, Transaction, TxnError};
 use failure::Failure;
 use types::{Columns, SqlError, SqlState, Value, key, row};
@@ -32,28 +32,37 @@ const PREFIX: &str = "lease";
 pub struct Lease(Rc<State>);
 
 struct State {
+    host: Host,
     coordinator: Coordinator,
     /// The start of the transaction that took it, which no other shares.
     holder: i64,
     expiry: Cell<Timestamp>,
+    /// The same by this node's clock, for statements that have no snapshot of the present.
+    local_expiry: Cell<Instant>,
+    /// Whether a renewal has found it reclaimed.
+    has_lapsed: Cell<bool>,
     has_ended: Cell<bool>,
-    ended: Signal,
+    changed: Signal,
 }
 
 impl Lease {
     pub async fn take(catalogs: &Catalogs) -> Result<Rc<Self>, Failure> {
+        let began = catalogs.host.now();
         let txn = catalogs.coordinator.begin_beside_locks().await?;
         let state = Rc::new(State {
+            host: catalogs.host.clone(),
+            local_expiry: began.into(),
+            has_lapsed: Cell::default(),
             coordinator: catalogs.coordinator.clone(),
             holder: txn.id().start().0.cast_signed(),
             expiry: Cell::default(),
             has_ended: Cell::default(),
-            ended: Signal::default(),
+            changed: Signal::default(),
         });
-        state.extend(txn).await?;
+        state.extend(txn, began).await?;
         let (lease, host) = (Rc::new(Self(state.clone())), catalogs.host.clone());
         catalogs.host.spawn(async move {
-            let end = || state.ended.wait_until(|| state.has_ended.get());
+            let end = || state.changed.wait_until(|| state.has_ended.get());
             while host.timeout(RENEW_EVERY, end()).await.is_err() {
                 let _tried_again_if_not = state.renew().await;
             }
@@ -70,12 +79,23 @@ impl Lease {
         snapshot < self.0.expiry.get()
     }
 
-    /// Fails unless nothing had been reclaimed by `snapshot`.
-    pub async fn confirm(&self, snapshot: Timestamp) -> Result<(), Failure> {
-        match self.covers(snapshot) || base::planted!("read-past-a-temporary-lease") {
+    /// Fails unless nothing has been reclaimed by now, nor had been by `snapshot`.
+    pub async fn confirm(&self, snapshot: Option<Timestamp>) -> Result<(), Failure> {
+        let is_in_force = !self.0.has_lapsed.get()
+            && self.0.host.now() < self.0.local_expiry.get()
+            && snapshot.is_none_or(|it| self.covers(it));
+        match is_in_force || base::planted!("read-past-a-temporary-lease") {
             true => Ok(()),
             false => self.0.renew().await,
         }
+    }
+
+    /// Resolves, to its session's last words, once it is found to have been reclaimed.
+    pub async fn lapsed(&self) -> SqlError {
+        let has_lapsed =
+            || self.0.has_lapsed.get() && !base::planted!("read-past-a-temporary-lease");
+        self.0.changed.wait_until(has_lapsed).await;
+        lapse()
     }
 
     /// The change that lists `id` under it, or takes that off the list.
@@ -87,30 +107,37 @@ impl Lease {
 impl Drop for Lease {
     fn drop(&mut self) {
         self.0.has_ended.set(true);
-        self.0.ended.notify();
+        self.0.changed.notify();
     }
 }
 
 impl State {
     async fn renew(&self) -> Result<(), Failure> {
+        let began = self.host.now();
         let mut txn = self.coordinator.begin_beside_locks().await?;
         if lock(&mut txn, self.holder).await?.is_some() {
-            return self.extend(txn).await;
+            return self.extend(txn, began).await;
         }
-        let message = "this session's temporary tables are lost, since its coordinator was cut off for too long";
-        let error = SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);
-        Err(error
-            .with_hint("Run DISCARD TEMP, or connect again.")
-            .into())
+        self.has_lapsed.set(true);
+        self.changed.notify();
+        Err(lapse().into())
     }
 
-    async fn extend(&self, mut txn: Transaction) -> Result<(), Failure> {
+    /// `txn` took its snapshot after `began`.
+    async fn extend(&self, mut txn: Transaction, began: Instant) -> Result<(), Failure> {
         let expiry = txn.snapshot() + TERM;
         txn.write(vec![extension(self.holder, expiry)]).await?;
         txn.commit().await.map_err(Failure::of_side_effect)?;
         self.expiry.set(expiry);
+        self.local_expiry.set(began + TERM);
         Ok(())
     }
+}
+
+fn lapse() -> SqlError {
+    let message =
+        "this session's temporary tables are lost, since its coordinator was cut off for too long";
+    SqlError::new(SqlState::CONNECTION_FAILURE, message).with_hint("Connect again.")
 }
 
 /// The holder and the expiry of each lease, in order.

@@ -20,7 +20,7 @@ use base::{HashMap, SharedCell, TableId};
 use binder::definition::{Ground, TemporaryObjects};
 use catalog::{Catalog, Object, Oid, OnCommit};
 use coordinator::{Transaction, Txn};
-use failure::Failure;
+use failure::{Cause, Failure};
 use imbl::{OrdMap, OrdSet};
 use planner::Plan;
 use resources::Charge;
@@ -29,7 +29,7 @@ use types::{SqlError, SqlState};
 use super::stored::Entry;
 use super::{Catalogs, Draft, Request, weight};
 use crate::Plans;
-use lease::Lease;
+pub use lease::Lease;
 
 /// Each definition takes time in proportion to how many there are.
 const MAX_OBJECTS: usize = 4096;
@@ -206,6 +206,19 @@ impl Draft {
         self.temporaries.current.is_some()
     }
 
+    /// Whether its transaction has defined, dropped and emptied no temporary object.
+    pub fn has_committed_temporaries_only(&self) -> bool {
+        !self.temporaries.has_changed()
+    }
+
+    /// The lease that keeps the session's committed objects, if they need one.
+    pub fn temporary_lease(&self) -> Option<Rc<Lease>> {
+        let Temporaries {
+            committed, lease, ..
+        } = &self.temporaries;
+        committed.as_ref().and(lease.clone())
+    }
+
     /// Drops them all, between transactions.
     pub fn forget_temporary(&mut self) {
         self.temporaries = Temporaries::default();
@@ -235,10 +248,8 @@ impl Draft {
                 own.current.take_if(|it| it.objects.is_none());
                 own.committed = own.current.clone().inspect(|it| drop(it.discarded.take()));
             }
-            // Either version's storage may have its tombstones.
-            Err(failure) if failure.error.state == SqlState::STATEMENT_COMPLETION_UNKNOWN => {
-                self.forget_temporary()
-            }
+            // Either version's storage may have its tombstones. The session sees the change, and ends.
+            Err(failure) if failure.cause == Cause::OutcomeUnknown => return,
             Err(_) => {}
         }
         self.end();
@@ -269,25 +280,27 @@ impl Draft {
 }
 
 impl Catalogs {
-    /// Fails unless `txn`'s snapshot still shows the rows of the session's temporary tables.
+    /// Fails unless `txn`'s snapshot still shows the rows of the session's temporary tables. Any statement
+    /// may come to use one, by a name that it computes, so this does not go by what `plan` names.
     pub async fn confirm_temporary(
         &self,
+        plan: &Plan,
         draft: &RefCell<Draft>,
         txn: &dyn Txn,
     ) -> Result<(), Failure> {
-        let txn = txn.live()?;
-        let Temporaries {
-            committed, lease, ..
-        } = draft.borrow().temporaries.clone();
-        match lease.filter(|_| committed.is_some()) {
-            // Their definitions are today's, and would not suit the rows of another moment.
-            Some(_) if txn.has_imported_snapshot() => Err(SqlError::unsupported(
-                "using a temporary object under an imported snapshot",
-            )
-            .into()),
-            Some(lease) => lease.confirm(txn.snapshot()).await,
-            None => Ok(()),
+        let live = match uses_temporary(plan) {
+            true => Some(txn.live()?),
+            false => txn.live().ok(),
+        };
+        let Some(lease) = draft.borrow().temporary_lease() else {
+            return Ok(());
+        };
+        // Their definitions are today's, and would not suit the rows of another moment.
+        if uses_temporary(plan) && live.is_some_and(Transaction::has_imported_snapshot) {
+            let what = "using a temporary object under an imported snapshot";
+            return Err(SqlError::unsupported(what).into());
         }
+        lease.confirm(live.map(Transaction::snapshot)).await
     }
 
     /// Does all that comes of temporary objects before `txn` commits. Any `request` of the session will do.

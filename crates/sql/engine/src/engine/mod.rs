@@ -103,7 +103,7 @@ impl Engine {
                     settings.max_held_bytes,
                 ),
                 statistics: crate::statistics::Statistics::new(host, &coordinator, &memory),
-                hub: crate::notifications::Hub::new(host, &coordinator, &memory),
+                hub: crate::notifications::Hub::new(host, &coordinator, &memory).into(),
                 host: host.clone(),
                 memory,
                 occupancy: Occupancy::new(host, &coordinator),
@@ -145,6 +145,11 @@ impl Engine {
         let role = catalog.cluster().role_named(name);
         let groups = role.into_iter().flat_map(|it| catalog.memberships(it.oid));
         Ok(groups.map(|it| catalog.cluster().role_name(it)).collect())
+    }
+
+    /// Forgets how far notifications have been read. Every session that exists must be ended.
+    pub fn forget_listeners(&self) {
+        self.executor.hub.replace_with(|hub| hub.afresh());
     }
 
     pub async fn begin(&self) -> Result<Transaction, Failure> {

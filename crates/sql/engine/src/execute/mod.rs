@@ -67,7 +67,8 @@ pub struct Executor {
     pub catalogs: Catalogs,
     pub statistics: crate::statistics::Statistics,
     pub occupancy: Occupancy,
-    pub(crate) hub: crate::notifications::Hub,
+    /// Is replaced once a recovery may have taken the queue's end back.
+    pub(crate) hub: std::cell::RefCell<crate::notifications::Hub>,
     pub mirrors: pg_catalog::Mirrors,
     pub settings: Settings,
     pub routines: routine::Routines,
@@ -137,6 +138,10 @@ impl Executor {
                 })
             }
         }
+    }
+
+    pub(crate) fn hub(&self) -> crate::notifications::Hub {
+        self.hub.borrow().clone()
     }
 
     /// The commit timestamp, or `None` if the transaction wrote nothing.

@@ -115,11 +115,13 @@ impl Executor {
         txn: &dyn Txn,
     ) -> Result<(), Failure> {
         session_state.refuse_permanent_writes_if_read_only(plan)?;
-        if !catalog_store::uses_temporary(plan) {
-            return Ok(());
+        if catalog_store::uses_temporary(plan) {
+            session_state.check_temporary_owners(plan.permit.catalog())?;
         }
-        session_state.check_temporary_owners(plan.permit.catalog())?;
-        (self.catalogs.confirm_temporary(&session_state.draft, txn)).await
+        (self
+            .catalogs
+            .confirm_temporary(plan, &session_state.draft, txn))
+        .await
     }
 
     /// Has the commit rest on the rights by which a statement writes or defines, and on those of its callers.

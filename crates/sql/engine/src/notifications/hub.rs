@@ -60,7 +60,7 @@ impl Subscriber {
     fn dismiss(&self, state: SqlState, detail: &str) {
         let message = "terminating connection because it has missed notifications";
         let error = SqlError::new(state, message).with_detail(detail);
-        self.queue.push(Unsolicited::Dismissal(error));
+        self.queue.dismiss(error);
     }
 }
 
@@ -84,6 +84,11 @@ impl Hub {
             answered: Cell::default(),
             changed: Signal::default(),
         }))
+    }
+
+    /// A hub like this one, with no subscribers and no position in the queue.
+    pub fn afresh(&self) -> Self {
+        Self::new(&self.0.host, &self.0.coordinator, &self.0.memory)
     }
 
     /// The first page that has yet to commit.

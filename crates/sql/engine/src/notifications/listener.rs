@@ -53,7 +53,7 @@ impl Listener {
         let added = Vec::from_iter(channels.iter().filter(|it| !known.contains(*it)).cloned());
         let first_page = match added.is_empty() {
             true => 0,
-            false => executor.hub.end_of_queue().await?,
+            false => executor.hub().end_of_queue().await?,
         };
         let mut state = self.0.borrow_mut();
         let state = state.get_or_insert_with(|| {
@@ -68,11 +68,21 @@ impl Listener {
         state.charge.try_set(channels.len() * CHANNEL_BYTES)?;
         for name in added {
             let channel = (session_state.database_oid.0, name.to_string());
-            let subscribe = || (executor.hub).subscribe(channel, state.queue.clone(), first_page);
+            let subscribe = || {
+                executor
+                    .hub()
+                    .subscribe(channel, state.queue.clone(), first_page)
+            };
             state.subscriptions.entry(name).or_insert_with(subscribe);
         }
         state.staged = Some(channels);
         Ok(())
+    }
+
+    /// Whether it will listen to the same channels, whether or not its transaction commits.
+    pub fn has_no_staged_change(&self) -> bool {
+        let is_unchanged = |state: &State| state.staged.iter().all(|it| *it == state.channels);
+        self.0.borrow().as_deref().is_none_or(is_unchanged)
     }
 
     pub fn commit(&self) {

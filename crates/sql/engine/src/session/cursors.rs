@@ -110,6 +110,16 @@ impl Cursors {
         }
     }
 
+    /// Whether no cursor of the transaction would outlast its commit.
+    pub fn would_all_close_at_commit(&self) -> bool {
+        self.0.iter().filter_map(Weak::upgrade).all(|cursor| {
+            let rows = cursor.rows.take();
+            let is_held = matches!(rows, Some(Unfetched::Held(_)));
+            cursor.rows.set(rows);
+            !is_held
+        })
+    }
+
     /// Lets the others go on, now that it has committed.
     pub fn keep_held(&mut self) {
         for cursor in self.0.drain(..).filter_map(|cursor| cursor.upgrade()) {

@@ -25,12 +25,13 @@ impl Session {
     /// Waits until the notifications that have committed by now are among its unsolicited messages.
     pub async fn catch_up_on_notifications(&self) {
         if self.session_state.listener.is_active() {
-            self.engine.executor().hub.catch_up().await;
+            self.engine.executor().hub().catch_up().await;
         }
     }
 
-    /// Resolves to its last words, once it has been idle for too long or has lost an advisory lock.
-    /// Most sessions can suffer neither, and pay nothing. No timeout ends it once `is_idle` is false.
+    /// Resolves to its last words, once it has been idle for too long or has lost an advisory lock or its
+    /// temporary objects. Most sessions can suffer none of these, and pay nothing.
+    /// No timeout ends it once `is_idle` is false.
     pub fn expiry<'a>(&'a self, is_idle: &'a Cell<bool>) -> Option<LocalFuture<'a, SqlError>> {
         let (timeouts, locks) = (
             self.session_state.variables.timeouts(),
@@ -48,7 +49,8 @@ impl Session {
                 "idle-in-transaction",
             ),
         };
-        if timeout.is_none() && !locks.guard_commits() {
+        let lease = self.session_state.draft.borrow().temporary_lease();
+        if timeout.is_none() && !locks.guard_commits() && lease.is_none() {
             return None;
         }
         let timing_out = async move {
@@ -66,6 +68,12 @@ impl Session {
             locks.lost().await;
             Failure::from(TxnError::SessionLockLost).error
         };
-        Some(Box::pin(or(losing, timing_out)))
+        let lapsing = async move {
+            match lease {
+                Some(lease) => lease.lapsed().await,
+                None => pending().await,
+            }
+        };
+        Some(Box::pin(or(or(losing, lapsing), timing_out)))
     }
 }

@@ -15,6 +15,7 @@ mod early;
 mod guess;
 mod identity;
 mod idle;
+mod in_doubt;
 mod lookahead;
 mod relabelled;
 mod replication;
@@ -124,6 +125,7 @@ impl SessionState {
             login,
             database: database.name,
             database_oid: database.oid,
+            generation: executor.coordinator.router().generation().served(),
             connection_id: 0,
             placement: executor.placement.clone(),
             last_commit: Default::default(),
@@ -168,8 +170,12 @@ impl Session {
     ) -> Result<Self, SqlError> {
         let shared = engine.executor().catalogs.for_login().await?;
         let (login, database, variables) = identity::admit(&shared, user, database, parameters)?;
-        let occupant = engine.executor().occupancy.enter(database.oid).await;
         let session_state = SessionState::new(engine.executor(), login, database, variables);
+        let occupant = (engine
+            .executor()
+            .occupancy
+            .enter(session_state.database_oid))
+        .await;
         let state = State {
             block: Block::Idle,
             statements: Statements::default(),
@@ -228,6 +234,11 @@ impl Session {
         footprint.add_shared(&self.state.savepoints.stack);
         footprint.add_shared(&self.cancel);
         self.state.statements.add_to_footprint(footprint);
+    }
+
+    /// The generation in which it logged in.
+    pub fn generation(&self) -> base::Generation {
+        self.session_state.generation
     }
 
     pub fn block(&self) -> Block {

@@ -249,6 +249,7 @@ impl SessionState {
             login: _,
             database: _,
             database_oid: _,
+            generation: _,
             connection_id: _,
             placement: _,
             activity: _,

@@ -3,9 +3,9 @@
 //! `SET TRANSACTION SNAPSHOT` reads as another transaction does, or as of an earlier time.
 //! A snapshot is only a timestamp, so its name works on any coordinator, and outlives its exporter.
 
-use base::Timestamp;
+use base::{Generation, Timestamp};
 use catalog_store::Catalogs;
-use coordinator::{Arrival, Isolation, Transaction};
+use coordinator::{Arrival, Interruption, Isolation, Transaction, TxnError};
 use jiff::SignedDuration;
 use parser::ast::{Access, IsolationLevel};
 use types::{SqlError, SqlState};
@@ -155,10 +155,34 @@ impl Session {
         if snapshot > now {
             return Err(invalid(name).with_detail("It is in the future.").into());
         }
+        self.refuse_if_unproven(snapshot, &transaction).await?;
         self.session_state.clearance.get_mut().expire();
         self.adopt(transaction).import_snapshot(snapshot);
         self.session_state.effects.note(Effect::ImportedSnapshot);
         Ok(())
+    }
+
+    /// The shards refuse a moment whose commits a recovery has discarded. But one that could not tell
+    /// what it had lost has discarded nothing, and such a moment may not read as it did before.
+    async fn refuse_if_unproven(
+        &self,
+        moment: Timestamp,
+        now: &Transaction,
+    ) -> Result<(), TxnError> {
+        if now.generation() == Generation::default() {
+            return Ok(());
+        }
+        let recovery = (self.engine.coordinator().router()).incarnation(now.generation());
+        let recovery = recovery
+            .await
+            .ok_or(TxnError::Interrupted(Interruption::OracleUnavailable))?;
+        match recovery
+            .unproven()
+            .is_some_and(|span| span.contains(moment))
+        {
+            true if !base::planted!("read-an-unproven-moment") => Err(TxnError::TooOld),
+            _ => Ok(()),
+        }
     }
 }
 

@@ -597,6 +597,11 @@ impl Variables {
         self.is_isolation_named.set(false);
     }
 
+    /// Whether a commit would surely keep the values that a rollback would go back to.
+    pub fn has_no_lasting_change(&self) -> bool {
+        Rc::ptr_eq(&self.lasting.borrow(), &self.committed.borrow())
+    }
+
     pub fn commit(&self) {
         let lasting = self.lasting.borrow();
         self.committed.replace(lasting.clone());

@@ -91,9 +91,13 @@ impl Connection<'_> {
 
     /// For an idle connection that must end. Returns a batch if one arrives while it may still tidy up.
     pub(super) async fn linger(&mut self, last_words: SqlError) -> Result<Batch, Error> {
-        let says_to_run_again = [SqlState::ADMIN_SHUTDOWN, SqlState::CONNECTION_FAILURE];
+        // Neither of these says that a transaction has left no trace.
+        let may_come_at_once = [
+            SqlState::IDLE_SESSION_TIMEOUT,
+            SqlState::INSUFFICIENT_PRIVILEGE,
+        ];
         let tidy_by = self.dismissal.tidy_by;
-        let Some(tidy_by) = tidy_by.filter(|_| says_to_run_again.contains(&last_words.state))
+        let Some(tidy_by) = tidy_by.filter(|_| !may_come_at_once.contains(&last_words.state))
         else {
             return Err(Error::Fatal(last_words));
         };

@@ -53,7 +53,15 @@ impl Connection<'_> {
             }
             Event::Unsolicited
         };
-        or(dismissed, or(reading, unsolicited)).await
+        // A session that has missed a message runs no more of what its client sends.
+        match session
+            .unsolicited()
+            .dismissal()
+            .filter(|_| block == Block::Idle)
+        {
+            Some(last_words) => Event::Dismissed(last_words),
+            None => or(dismissed, or(reading, unsolicited)).await,
+        }
     }
 
     /// Precedes saying that it is ready. Applications expect a notification that has committed to be
@@ -76,11 +84,13 @@ impl Connection<'_> {
                     // As in PostgreSQL, a listener that cannot be given the text as it was sent is ended.
                     let conversion = crate::encoding::Conversion::To(replies.encoding);
                     for text in [it.channel.as_bytes(), it.payload.as_bytes()] {
-                        conversion.text(text).map_err(Error::Fatal)?;
+                        if let Err(last_words) = conversion.text(text) {
+                            queue.dismiss(last_words);
+                            return Ok(());
+                        }
                     }
                     replies.notification(&it);
                 }
-                Unsolicited::Dismissal(error) => return Err(Error::Fatal(error)),
             }
             if self.output.is_full() {
                 self.seat.unless_expelled(self.output.flush()).await?;

@@ -27,6 +27,7 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::rc::Rc;
+use std::task::Poll;
 use std::time::Duration;
 
 use base::prefetch::Footprint;
@@ -38,6 +39,7 @@ use types::SqlError;
 
 use crate::admission::Turn;
 use crate::error::Error;
+use crate::recoveries::{self, Verdict};
 use crate::service::{Seat, Service};
 use crate::socket::{Input, Output, chargeable};
 use crate::wire::{Batch, Frame, Request};
@@ -156,18 +158,29 @@ impl<'a> Connection<'a> {
     pub async fn serve(&mut self) -> Result<Infallible, Error> {
         let (observer, turn) = (Observer::default(), self.turn.clone());
         let footprint = RefCell::<Footprint>::default();
+        let (recoveries, generation) = (&self.service.recoveries, self.session.generation());
+        let wake_with_news = self.seat.waker_slot();
         let Err(mut ending) = {
             let serving = pin!(self.serve_batches(&footprint));
             let mut serving = pin!(observer.watch(serving, || turn.set(None)));
             poll_fn(|context| {
                 // Hundreds of other connections have run since it was last woken.
                 footprint.borrow().prefetch();
-                serving.as_mut().poll(context)
+                match recoveries.verdict(generation) {
+                    Verdict::Run => serving.as_mut().poll(context),
+                    Verdict::Wait => {
+                        wake_with_news(context.waker());
+                        Poll::Pending
+                    }
+                    Verdict::End => Poll::Ready(Err(Error::Severed(recoveries::last_words()))),
+                }
             })
             .await
         };
-        if let Error::Statement(Failure { error, .. }) | Error::Fatal(error) = &mut ending {
-            self.make_true(error);
+        match &mut ending {
+            Error::Statement(Failure { error, .. }) | Error::Fatal(error) => self.make_true(error),
+            Error::Severed(_) => self.output.discard_unsent(),
+            Error::Closed => {}
         }
         Err(ending)
     }
@@ -274,6 +287,12 @@ impl<'a> Connection<'a> {
                     self.blind_wait = None;
                 }
                 Ok(()) => {}
+                Err(Error::Statement(failure)) if self.session.is_left_in_doubt_by(&failure) => {
+                    self.output.retract_tentative();
+                    let detail =
+                        "The transaction also changed this session, so the connection ends.";
+                    return Err(Error::Fatal(failure.error.with_detail(detail)));
+                }
                 Err(Error::Statement(failure)) => {
                     let mut failure = Box::pin(self.confirmed(failure)).await?;
                     if !self.retry(&mut attempt, failure.cause).await {

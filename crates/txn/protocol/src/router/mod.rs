@@ -86,9 +86,13 @@ impl Router {
         self.0.placement.map().cluster_version()
     }
 
-    /// See [`placement::Client::lossless_since`].
-    pub async fn lossless_since(&self, present: Generation) -> Option<Generation> {
-        self.0.placement.lossless_since(present).await
+    /// See [`placement::Client::incarnation`].
+    pub async fn incarnation(&self, present: Generation) -> Option<placement::Incarnation> {
+        self.0.placement.incarnation(present).await
+    }
+
+    pub fn generation(&self) -> &rpc::LatestGeneration {
+        self.0.links.generation()
     }
 
     /// See [`Links::round`].

@@ -1,0 +1,86 @@
+"""A change feed's consumer is told of every recovery that may have lost commits which it was given."""
+
+import contextlib
+import os
+import re
+import shutil
+import subprocess
+import time
+
+from rig import case, expect
+from steps import CHANGES, insist, must, recover_from_a_copy_that_missed
+
+ACKNOWLEDGE = "SELECT pg_replication_slot_advance(slot_name, confirmed_flush_lsn) FROM pg_replication_slots"
+
+
+@contextlib.contextmanager
+def consumer(db, *options):
+    program = shutil.which("pg_recvlogical") or "/usr/lib/postgresql/15/bin/pg_recvlogical"
+    words = ["--dbname", os.environ["PGDATABASE"], "--slot", "books", "--start", "--no-loop", "-F1", "-s1"]
+    process = subprocess.Popen([program, *words, "--file", db.folder / "changes", *options], stderr=subprocess.PIPE, text=True)
+    try:
+        yield process
+    finally:
+        process.kill()
+
+
+def create_a_slot(db):
+    db.session()("CREATE TABLE payments (id int PRIMARY KEY)", "SELECT pg_create_logical_replication_slot('books', 'test_decoding')")
+
+
+def pay(db, number):
+    insist(db, f"INSERT INTO payments VALUES ({number}) ON CONFLICT DO NOTHING")
+
+
+def resume(db, lsn):
+    """Reads on to the present, and returns the error."""
+    [(end,)] = insist(db, "SELECT pg_current_wal_lsn()::text")
+    with consumer(db, "--startpos", lsn, "--endpos", end) as process:
+        return process.communicate(timeout=40)[1]
+
+
+def given(db):
+    return re.findall(r"id\[integer\]:(\d+)", (db.folder / "changes").read_text())
+
+
+@case("wrong", control=False)
+def a_slot_gives_nothing_after_discarded_commits_until_it_is_advanced_and_then_goes_on(db):
+    """Payment 1 is sent, confirmed and discarded while the consumer is connected. Payment 2 follows the recovery."""
+    create_a_slot(db)
+    with consumer(db) as process:
+        recover_from_a_copy_that_missed(db, lambda: (pay(db, 1), time.sleep(3.5)))
+        process.communicate(timeout=30)
+    pay(db, 2)
+    [(position,)] = insist(db, "SELECT confirmed_flush_lsn::text FROM pg_replication_slots")
+    error = resume(db, position)
+    cuts = re.findall(r"discarded the commits after (\w+/\w+)", error)
+    expect(cuts and given(db) == ["1"], f"the consumer has payments {given(db)}, and its error is: {error}")
+    code = db.session().error(f"SELECT * FROM {CHANGES}")
+    expect(code == "55000", f"reading the slot in SQL got {code}")
+
+    insist(db, ACKNOWLEDGE)
+    error = resume(db, cuts[0])
+    expect(given(db) == ["1", "2"], f"the consumer has payments {given(db)} after the advance, and its error is: {error}")
+
+
+@case("wrong", control=False)
+def a_feed_that_has_sent_a_lost_commit_ends_though_the_oracles_were_recovered_with_the_shards(db):
+    """data-3 and oracle-3 are all that is left, and both were down while payment 1 was made."""
+    create_a_slot(db)
+    with consumer(db) as process:
+        time.sleep(3)
+        db.kill("oracle-3", "data-3")
+        time.sleep(1)
+        pay(db, 1)
+        time.sleep(3)
+        [(reached,)] = insist(db, "SELECT confirmed_flush_lsn::text FROM pg_replication_slots")
+        db.kill("data-1", "data-2", "oracle-1", "oracle-2")
+        for name in "oracle-3", "data-3":
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                db.command("local", "restart", name, timeout=3)
+        time.sleep(2)
+        must(db.command("recover", "--yes"))
+        pay(db, 2)
+        process.communicate(timeout=30)
+    error = resume(db, reached)
+    expect("recover" in error and "2" not in given(db), f"the consumer has payments {given(db)}, and its error is: {error}")

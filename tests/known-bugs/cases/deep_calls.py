@@ -22,7 +22,8 @@ def calls_may_be_a_thousand_deep(db):
     session = db.session()
     session(
         DESCEND,
-        "CREATE FUNCTION plain(n int) RETURNS int LANGUAGE sql AS 'SELECT CASE WHEN n <= 1 THEN 1 ELSE 1 + plain(n - 1) END'",
+        # Its WHERE keeps it from being inlined, so that each level is a call.
+        "CREATE FUNCTION plain(n int) RETURNS int LANGUAGE sql AS 'SELECT CASE WHEN n <= 1 THEN 1 ELSE 1 + plain(n - 1) END WHERE n > 0'",
         "CREATE TABLE t (n int PRIMARY KEY)",
         """CREATE FUNCTION again() RETURNS trigger LANGUAGE plpgsql AS $$
             BEGIN IF new.n > 1 THEN INSERT INTO t VALUES (new.n - 1); END IF; RETURN NULL; END $$""",

@@ -23,6 +23,9 @@ use crate::execute::Parameters;
 use crate::execute::batch::{MAX_BATCH_BYTES, MAX_BATCH_RUNS, MIN_BATCH_RUNS};
 use crate::{Charge, Failure};
 
+/// A loop that only computes for this many rounds might never end, if a write that was put off is to fail.
+const MAX_IDLE_ROUNDS: usize = 10_000;
+
 /// The runs that a routine has put off, which are all of one statement.
 #[derive(Default)]
 pub struct Postponed {
@@ -36,6 +39,8 @@ struct Writes {
     origin: Origin,
     runs: Vec<Parameters>,
     bytes: usize,
+    /// How many rounds of loops have begun since the last of those runs.
+    idle_rounds: usize,
 }
 
 /// What it takes to run a statement once its routine has moved on.
@@ -49,6 +54,14 @@ pub(super) struct Origin {
 impl Postponed {
     pub fn is_empty(&self) -> bool {
         self.writes.is_none() && self.failure.is_none()
+    }
+
+    /// Counts a round of a loop, and tells whether the writes have now waited for too many.
+    pub(super) fn is_overdue_after_a_round(&mut self) -> bool {
+        self.writes.as_mut().is_some_and(|writes| {
+            writes.idle_rounds += 1;
+            writes.idle_rounds > MAX_IDLE_ROUNDS
+        })
     }
 }
 
@@ -79,6 +92,7 @@ impl Nest<'_> {
             origin,
             runs: Vec::new(),
             bytes: 0,
+            idle_rounds: 0,
         };
         let earlier = self.postponed.writes.replace(writes.into());
         assert!(earlier.is_none(), "writes are made in order");
@@ -88,6 +102,7 @@ impl Nest<'_> {
         let writes = self.postponed.writes.as_mut().expect("it has started");
         writes.bytes += types::row::held_bytes(&parameters);
         writes.runs.push(parameters);
+        writes.idle_rounds = 0;
         match writes.runs.len() > MAX_BATCH_RUNS || writes.bytes > MAX_BATCH_BYTES {
             true => self.make_postponed().await,
             false => Ok(()),

@@ -62,6 +62,9 @@ impl<'i> Interpreter<'i, '_> {
 
     async fn round(&mut self, it: &'i Loop) -> Result<ControlFlow<Flow<'i>>, Failure> {
         let is_own = |label: Option<&str>| label.is_none() || label == it.label.as_deref();
+        if self.nest.postponed.is_overdue_after_a_round() {
+            Box::pin(self.nest.make_postponed()).await?;
+        }
         Ok(match self.steps(&it.body).await? {
             Flow::Next => Continue(()),
             Flow::Continue(label) if is_own(label) => Continue(()),

@@ -9,6 +9,7 @@ Status: mended
 **Cause.** A value holds its label's name beside its rank, and only scans put the present name in.
 
 **Fix.** A client's fetch renames labels by the catalog that its next statement would use. No catalog can be read during a recovery, so the file gives each label's rank too, and `recover` renames the labels once the cluster serves again.
+One form is still open: a cursor's query that casts the label to text does so in the catalog that it was opened in, so its own transaction's rename does not show. That would take planning the rest of the cursor again, and was not tried. `tests/known-bugs/cases/cursors_labels.py` has it.
 
 **Cost.** A fetch of enums or rows takes a trip to the oracle, at READ COMMITTED or outside a transaction.
 

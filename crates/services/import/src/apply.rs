@@ -13,13 +13,13 @@ use tokio_postgres::types::ToSql;
 
 use crate::changes::{Addition, NetChanges};
 use crate::pgoutput::{Row, Value};
-use crate::sql;
 use crate::tables::{Column, Table};
+use crate::{settings, sql};
 
 const DIFFERS: &str = "the cluster lacks a row that the source has changed, so something else has written to it\n\
     hint: run `ledgerline import abandon`, and begin again";
 
-/// Runs in the caller's transaction. Returns the most bytes that were read back for one row.
+/// Runs in the caller's transaction, under [`settings::FOR_WRITING`]. Returns the most bytes that were read back for one row.
 pub async fn write(table: &Table, changes: NetChanges, cluster: &Client) -> Result<usize> {
     if changes.is_truncated {
         cluster.batch_execute(&table.emptying()).await?;
@@ -28,9 +28,17 @@ pub async fn write(table: &Table, changes: NetChanges, cluster: &Client) -> Resu
     let widest = read_unchanged(table, &mut added, cluster).await?;
     if !changes.removed.is_empty() {
         let arrays = Arrays::of(changes.removed.iter())?;
+        // Whole rows are compared by their text.
+        let is_by_text = table.key.is_empty();
+        if is_by_text {
+            cluster.batch_execute(settings::FOR_PRINTING).await?;
+        }
         let count = cluster
             .execute(&deletion(table), &arrays.parameters())
             .await?;
+        if is_by_text {
+            cluster.batch_execute(settings::FOR_WRITING).await?;
+        }
         ensure!(count == changes.removed.len() as u64, DIFFERS);
     }
     if !added.is_empty() {
@@ -64,11 +72,22 @@ impl<'a> Arrays<'a> {
         self.0.iter().map(|it| it as _).collect()
     }
 
-    /// The `FROM` item `k` that has `count` columns of them as rows: `c0`, `c1` and so on, and `number`, from 1.
+    /// The `FROM` item `k` that has `count` columns of parameters as rows.
     fn relation(count: usize) -> String {
-        let columns = || 0..count.max(1);
-        let arrays = sql::list(columns().map(|it| format!("${}::text[]", it + 1)), ", ");
-        let names = sql::list(columns().map(|it| format!("c{it}")), ", ");
+        Self::relation_of((1..=count.max(1)).map(|it| format!("${it}")).collect())
+    }
+
+    /// The `FROM` item `k` with these very keys written out, for a query that can have no parameters.
+    fn written_out(&self) -> String {
+        let element = |it: &Option<&str>| it.map_or("NULL".to_owned(), sql::literal);
+        let array = |it: &Vec<_>| format!("ARRAY[{}]", sql::list(it.iter().map(element), ", "));
+        Self::relation_of(self.0.iter().map(array).collect())
+    }
+
+    /// Its columns are `c0`, `c1` and so on, and `number`, from 1.
+    fn relation_of(arrays: Vec<String>) -> String {
+        let names = sql::list((0..arrays.len()).map(|it| format!("c{it}")), ", ");
+        let arrays = sql::list(arrays.iter().map(|it| format!("{it}::text[]")), ", ");
         format!("unnest({arrays}) WITH ORDINALITY k ({names}, number)")
     }
 }
@@ -134,37 +153,30 @@ async fn read_unchanged(table: &Table, added: &mut [Addition], cluster: &Client)
     }
     let is_wanted = |place: &usize| partial.iter().any(|it| it.row[*place] == Value::Unchanged);
     let wanted = Vec::from_iter((0..table.columns.len()).filter(is_wanted));
-    // Unlike a cast to text, `format` prints a value just as COPY reads it.
-    let values = sql::list(
-        wanted
-            .iter()
-            .map(|it| format!("format('%s', t.{})", table.columns[*it].quoted())),
-        ", ",
-    );
+    let column = |place: &usize| format!("t.{}", table.columns[*place].quoted());
+    let arrays = Arrays::of(partial.iter().flat_map(|it| &it.origin))?;
+    // A simple query prints a value just as COPY reads it, however long its text is.
     let query = format!(
-        "SELECT k.number - 1, {values} FROM {} JOIN {} t ON {}",
-        Arrays::relation(table.key.len()),
+        "SELECT k.number - 1, {} FROM {} JOIN {} t ON {}",
+        sql::list(wanted.iter().map(column), ", "),
+        arrays.written_out(),
         table.name,
         key_match(table)
     );
-    let arrays = Arrays::of(partial.iter().flat_map(|it| &it.origin))?;
-    let found = cluster.query(&query, &arrays.parameters()).await?;
+    let (found, mut widest) = (sql::rows(cluster, &query).await?, 0);
     ensure!(found.len() == partial.len(), DIFFERS);
     for stored in &found {
         let addition = partial
-            .get_mut(stored.try_get::<_, i64>(0)? as usize)
+            .get_mut(stored.number::<usize>(0)?)
             .context(DIFFERS)?;
         for (column, place) in (1..).zip(&wanted) {
             if addition.row[*place] == Value::Unchanged {
-                addition.row[*place] = Value::Text(stored.try_get::<_, String>(column)?.into());
+                addition.row[*place] = Value::Text(stored.text(column).to_owned().into());
             }
         }
+        widest = widest.max((1..stored.width()).map(|it| stored.text(it).len()).sum());
     }
-    Ok(found
-        .iter()
-        .map(|it| it.raw_size_bytes())
-        .max()
-        .unwrap_or(0))
+    Ok(widest)
 }
 
 fn copy_text(added: &[Addition]) -> Bytes {

@@ -362,6 +362,7 @@ async fn try_schema(
 ) -> Result<Vec<Finding>> {
     State::create(scratch, source).await?;
     let mut findings = database::copy_access(name, source, scratch).await?;
+    findings.extend(database::compare_letter_case(source, scratch).await?);
     let (mut has_failed, mut consequences) = (false, 0);
     for statement in schema {
         let Some(refusal) = sql::attempt(scratch, &statement.sql).await? else {

@@ -20,7 +20,7 @@ use crate::retry::{self, Transient};
 use crate::snapshot::Snapshot;
 use crate::state::{self, Sides};
 use crate::tables::Table;
-use crate::{Import, Lsn, Progress, continuity, sql};
+use crate::{Import, Lsn, Progress, continuity, settings, sql};
 
 /// 16 MiB of the usual pages.
 const CHUNK_PAGES: u64 = 2048;
@@ -182,6 +182,7 @@ impl Chunk<'_> {
         if !sql::exists(cluster, &claim).await? {
             return Ok(cluster.batch_execute("ROLLBACK").await?);
         }
+        cluster.batch_execute(settings::FOR_WRITING).await?;
         let mut rows = pin!(source.copy_out(&self.copy_out()).await?);
         let mut sink = pin!(cluster.copy_in::<_, Bytes>(&self.table.copy_in()).await?);
         let mut unsent = BytesMut::new();

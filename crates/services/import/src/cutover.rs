@@ -14,7 +14,10 @@ use crate::definitions::{self, Definitions};
 use crate::dump::{self, Stage};
 use crate::sequences::{self, Positions, SequenceSetter};
 use crate::state::{self, Lock, Phase, Sides, State};
-use crate::{Import, continuity, database, guard, obstacles, removal, sql, way_back};
+use crate::{
+    Import, continuity, database, guard, obstacles, removal, sql, subscriber_limits, views,
+    way_back,
+};
 
 /// Writes are stopped only once the rows and the sequences have caught up within this, or have often failed to.
 const SHORT_LAG: Duration = Duration::from_secs(1);
@@ -75,7 +78,7 @@ impl Import<'_> {
         state::still(self.reopen_source(sides).await?)?;
         sides.state.ensure_provable()?;
         let definitions = Definitions::stored(&sides.cluster).await?;
-        self.prepare(sides, &definitions, options).await?;
+        let limits = self.prepare(sides, &definitions, options).await?;
         let mut setter = catch_up_closely(sides).await?;
         let (
             Sides {
@@ -118,6 +121,7 @@ impl Import<'_> {
             continuity::record_start(source, cluster).await?;
             dump::run_stage(Stage::AtCutover, cluster).await?;
             guard::cluster::open(cluster).await?;
+            cluster.batch_execute(&limits.join("; ")).await?;
             anyhow::Ok(cluster.batch_execute("COMMIT").await?)
         };
         let too_long = |_| anyhow!("writes would have paused for longer than --longest-pause");
@@ -127,12 +131,13 @@ impl Import<'_> {
         Ok(paused_at.elapsed())
     }
 
+    /// Returns the statements that keep the cluster within what the way back can apply.
     async fn prepare(
         &self,
         sides: &Sides,
         definitions: &Definitions,
         options: &CutoverOptions,
-    ) -> Result<()> {
+    ) -> Result<Vec<String>> {
         let Sides {
             source,
             cluster,
@@ -150,16 +155,20 @@ impl Import<'_> {
         sides.catch_up().await?;
         self.tell("checking the foreign keys, and bringing roles and settings up to date");
         check_foreign_keys(source, cluster).await?;
-        database::refresh_views(source, cluster).await?;
         cluster.batch_execute("BEGIN").await?;
         let findings = database::copy_access(&self.cluster.database, source, cluster).await?;
         cluster.batch_execute("COMMIT").await?;
         findings.iter().for_each(|it| self.warn(it.to_string()));
-        if let Some(parameters) = &options.way_back {
-            self.tell("subscribing the source to the cluster");
-            self.prepare_way_back(sides, parameters).await?;
+        if let Some(refusal) = views::refresh(source, source, cluster).await?.pop() {
+            return Err(refusal);
         }
-        Ok(())
+        let Some(parameters) = &options.way_back else {
+            return Ok(Vec::new());
+        };
+        let limits = subscriber_limits::statements(source, cluster).await?;
+        self.tell("subscribing the source to the cluster");
+        self.prepare_way_back(sides, parameters).await?;
+        Ok(limits)
     }
 
     /// Undoes a cutover that has failed, unless its last commit got through after all.
@@ -244,6 +253,8 @@ impl Import<'_> {
             self.tidy(&sides).await?;
             way_back::check_schemas(&sides).await?;
             self.tell("waiting for the source to catch up");
+            way_back::drain(&sides).await?;
+            self.refresh_views_or_warn(source, cluster, source).await?;
             way_back::drain(&sides).await?;
             self.tell("stopping the cluster's writers");
             self.retry(ATTEMPTS, async || self.close_cluster().await)

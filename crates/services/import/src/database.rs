@@ -5,23 +5,53 @@ use tokio_postgres::Client;
 
 use crate::check::Finding;
 use crate::endpoint::Session;
+use crate::settings::Settings;
 use crate::sql::{self, identifier, literal};
 use crate::{Import, roles};
 
-/// The server's settings that change what an application sees. The database gets the source's values.
-const BEHAVIOUR: &str = "'default_transaction_isolation', 'TimeZone', 'DateStyle', 'IntervalStyle', 'search_path',
-    'extra_float_digits', 'bytea_output', 'standard_conforming_strings', 'array_nulls', 'transform_null_equals',
-    'statement_timeout', 'lock_timeout', 'idle_in_transaction_session_timeout', 'idle_session_timeout'";
+/// Letters whose cases differ among locales.
+const LETTERS: &str = "É I i ß İ ΑΣ";
 
 /// The locale that is closest to the source's.
 pub async fn locale(source: &Client) -> Result<&'static str> {
-    let is_plain =
-        "SELECT FROM pg_database WHERE datname = current_database() AND datctype IN ('C', 'POSIX')";
+    // The catalog's `datctype` does not decide this under ICU. Another encoding may lack the letter.
+    let is_plain = match is_utf8(source).await? {
+        true => "SELECT WHERE lower('É') = 'É'",
+        false => "SELECT FROM pg_database d WHERE datname = current_database() AND datctype IN ('C', 'POSIX')
+                    AND to_jsonb(d) ->> 'datlocprovider' IS DISTINCT FROM 'i'",
+    };
     Ok(if sql::exists(source, is_plain).await? {
         "C"
     } else {
         "C.UTF-8"
     })
+}
+
+async fn is_utf8(side: &Client) -> Result<bool> {
+    sql::exists(
+        side,
+        "SELECT WHERE current_setting('server_encoding') = 'UTF8'",
+    )
+    .await
+}
+
+/// A warning, if even the closest locale changes letters' case otherwise than the source's does.
+pub async fn compare_letter_case(source: &Client, cluster: &Client) -> Result<Option<Finding>> {
+    if !is_utf8(source).await? {
+        return Ok(None);
+    }
+    let query = format!(
+        "SELECT call || '(' || letter || ') = ' || CASE call WHEN 'lower' THEN lower(letter) ELSE upper(letter) END
+         FROM unnest(string_to_array('{LETTERS}', ' ')) letter, unnest(ARRAY['lower', 'upper']) call"
+    );
+    let on_cluster = sql::texts(cluster, &query).await?;
+    let mut differing = sql::texts(source, &query).await?;
+    differing.retain(|it| !on_cluster.contains(it));
+    Ok(Finding::warning_of(
+        &differing,
+        "the source's locale changes the case of some letters otherwise than Ledgerline can",
+        "With such letters, lower, upper, ILIKE and the indexes on those give other results.",
+    ))
 }
 
 /// Whether the cluster's database has anything that an import could be mixed up with.
@@ -107,90 +137,7 @@ pub async fn copy_access(name: &str, source: &Client, cluster: &Client) -> Resul
     cluster
         .batch_execute(&sql::list(grants.iter().map(by_grantor), "; "))
         .await?;
-    for statement in settings(name, source, cluster).await? {
-        let refusal = sql::attempt(cluster, &statement).await?;
-        findings.extend(refusal.map(|it| Finding::left_out(&statement, &it)));
-    }
+    let settings = Settings::of_source(source).await?;
+    findings.extend(settings.store(name, cluster).await?);
     Ok(findings)
-}
-
-/// The statements that store the source's settings. A later one overrides an earlier.
-async fn settings(name: &str, source: &Client, cluster: &Client) -> Result<Vec<String>> {
-    let (name, made) = (identifier(name), roles::made(cluster).await?);
-    // This session's defaults are the server's, except where a stored setting hides one.
-    let query = format!(
-        "SELECT NULL, true, name, CASE WHEN source LIKE '%user' THEN boot_val ELSE reset_val END FROM pg_settings
-         WHERE name IN ({BEHAVIOUR}) AND (reset_val <> boot_val OR name IN ('default_transaction_isolation', 'TimeZone'));
-         SELECT r.rolname, setdatabase <> 0, split_part(setting, '=', 1), substr(setting, strpos(setting, '=') + 1)
-         FROM pg_db_role_setting CROSS JOIN unnest(setconfig) setting LEFT JOIN pg_roles r ON r.oid = setrole
-         WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) ORDER BY setdatabase"
-    );
-    let mut statements = vec![format!("ALTER DATABASE {name} RESET ALL")];
-    for role in made.iter().map(|it| identifier(it)) {
-        statements.push(format!(
-            "ALTER ROLE {role} RESET ALL; ALTER ROLE {role} IN DATABASE {name} RESET ALL"
-        ));
-    }
-    for row in sql::rows(source, &query).await? {
-        let subject = match row.optional(0) {
-            None => format!("DATABASE {name}"),
-            Some(role) if row.is_true(1) => format!("ROLE {} IN DATABASE {name}", identifier(role)),
-            Some(role) if made.contains(role) => format!("ROLE {}", identifier(role)),
-            Some(_) => continue,
-        };
-        let value = match row.text(2) {
-            "search_path" => sql::list(path(row.text(3)).iter().map(|it| literal(it)), ", "),
-            _ => literal(row.text(3)),
-        };
-        let variable = sql::list(row.text(2).split('.').map(identifier), ".");
-        let statement = format!("ALTER {subject} SET {variable} = {value}");
-        statements.retain(|it| *it != statement);
-        statements.push(statement);
-    }
-    Ok(statements)
-}
-
-/// The schemas of a search path such as `"$user", public`.
-fn path(list: &str) -> Vec<String> {
-    let mut is_quoted = false;
-    let ends_name = |c| {
-        is_quoted ^= c == '"';
-        c == ',' && !is_quoted
-    };
-    let name = |text: &str| match text.strip_prefix('"').and_then(|it| it.strip_suffix('"')) {
-        Some(quoted) => quoted.replace("\"\"", "\""),
-        None => text.to_ascii_lowercase(),
-    };
-    list.split(ends_name).map(str::trim).map(name).collect()
-}
-
-/// Refreshes the materialized views that have rows on the source, each after those that it reads.
-pub async fn refresh_views(source: &Client, cluster: &Client) -> Result<()> {
-    let query = format!(
-        "WITH RECURSIVE reads (reader, depth, relation) AS (
-           SELECT oid, 0, oid FROM pg_class WHERE relkind = 'm'
-           UNION SELECT reader, depth + 1, d.refobjid FROM reads JOIN pg_rewrite w ON w.ev_class = relation
-             JOIN pg_depend d ON d.classid = 'pg_rewrite'::regclass AND d.objid = w.oid
-             WHERE d.refclassid = 'pg_class'::regclass AND d.refobjid <> relation AND depth < 100)
-         SELECT {} {} AND c.relispopulated ORDER BY (SELECT max(depth) FROM reads WHERE reader = c.oid)",
-        sql::RELATION_NAME,
-        sql::relations("m")
-    );
-    for view in sql::texts(source, &query).await? {
-        cluster
-            .batch_execute(&format!("REFRESH MATERIALIZED VIEW {view}"))
-            .await?;
-    }
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    #[test]
-    fn a_search_path_is_split_outside_quotes() {
-        assert_eq!(
-            super::path(r#""$user", Public,"a, ""b""""#),
-            ["$user", "public", "a, \"b\""]
-        );
-    }
 }

@@ -33,7 +33,8 @@ pub enum Stage {
     BeforeCopy,
     /// For a constraint that is `NOT VALID`, which copied rows may break.
     AfterCopy,
-    /// For what would make a trigger or a rule fire in the importer's sessions.
+    /// For what would make a trigger or a rule fire in the importer's sessions. Also for a domain's
+    /// constraint that is `NOT VALID`, which an updated row may go on breaking.
     AtCutover,
 }
 
@@ -145,6 +146,8 @@ fn stage(words: &[&str]) -> Option<Stage> {
         _ if has(&["TRIGGER", crate::SCHEMA]) || has(&["TRIGGER", "ledgerline_import_end"]) => None,
         ["ALTER", "TABLE" | "INDEX" | "MATERIALIZED", ..] if is_tuning() => None,
         ["CREATE" | "ALTER", "STATISTICS", ..] | ["COMMENT", "ON", "STATISTICS", ..] => None,
+        ["ALTER", "DOMAIN", .., "NOT", "VALID"] => Some(Stage::AtCutover),
+        ["COMMENT", "ON", "CONSTRAINT", _, "ON", "DOMAIN", ..] => Some(Stage::AtCutover),
         ["ALTER", .., "NOT", "VALID"] | ["COMMENT", "ON", "CONSTRAINT", ..] => {
             Some(Stage::AfterCopy)
         }

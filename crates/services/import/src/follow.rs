@@ -15,7 +15,7 @@ use crate::feed::Feed;
 use crate::pgoutput::{Change, Message};
 use crate::state::{self, Lock, Phase, Sides, State};
 use crate::tables::Table;
-use crate::{Lsn, apply, continuity, definitions};
+use crate::{Lsn, apply, continuity, definitions, settings};
 
 /// How much of the feed is netted before it is written.
 const PART_BYTES: usize = 8 << 20;
@@ -72,7 +72,9 @@ impl<'a> Follower<'a> {
         let Sides {
             source, cluster, ..
         } = self.sides;
-        cluster.batch_execute("BEGIN").await?;
+        cluster
+            .batch_execute(&format!("BEGIN; {}", settings::FOR_WRITING))
+            .await?;
         let state = State::lock(cluster).await?;
         let mut position = self.feed.stored.get();
         state::still(state.position == Some(position) && state.phase < Phase::Open)?;

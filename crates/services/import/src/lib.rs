@@ -38,12 +38,15 @@ mod roles;
 mod routines;
 mod run;
 mod sequences;
+mod settings;
 mod snapshot;
 mod sql;
 mod state;
 mod status;
+mod subscriber_limits;
 mod tables;
 mod verify;
+mod views;
 mod way_back;
 
 pub use check::{Finding, Severity};

@@ -59,6 +59,11 @@ fn questions() -> Vec<Question> {
             "If you need one, run ALTER TABLE ... ENABLE TRIGGER on each, without ALWAYS or REPLICA.",
         ),
         (
+            "SELECT conname || ' on ' || contypid::regtype FROM pg_constraint WHERE contypid <> 0 AND NOT convalidated".to_owned(),
+            "there can be no way back, because these constraints of domains are NOT VALID",
+            "PostgreSQL would stop at an update of a row whose old value breaks one. If you need a way back, run ALTER DOMAIN ... VALIDATE CONSTRAINT.",
+        ),
+        (
             columns_containing("true", "y.oid = 'xid8'::regtype"),
             "there can be no way back, because these columns hold transaction ids",
             "The cluster's ids are far above the source's, so after going back a poller would pass over new rows.",

@@ -14,6 +14,7 @@ use crate::dump::{self, Stage};
 use crate::feed::Feed;
 use crate::follow::Follower;
 use crate::retry::Transient;
+use crate::settings::Settings;
 use crate::sql::{self, literal};
 use crate::state::{self, Lock, Phase, Sides, State};
 use crate::tables::{self, Table};
@@ -70,6 +71,9 @@ impl Import<'_> {
         State::create(&cluster, &source).await?;
         database::hide(&self.cluster.database, &cluster).await?;
         roles::copy(&source, &cluster).await?;
+        // Rows are written under these, so the sessions that copy them must begin with them.
+        let settings = Settings::of_source(&source).await?;
+        settings.store(&self.cluster.database, &cluster).await?;
         dump::install(&schema, &cluster).await?;
         guard::cluster::close("it is still being imported", &cluster).await?;
         definitions.store(&cluster).await?;
@@ -182,7 +186,7 @@ impl Import<'_> {
         }: &Sides,
     ) -> Result<()> {
         sequences::set(&sequences::read(source).await?, cluster).await?;
-        database::refresh_views(source, cluster).await?;
+        self.refresh_views_or_warn(source, source, cluster).await?;
         cluster.batch_execute("BEGIN").await?;
         state::still(Phase::Copying.advance(Phase::Following, cluster).await?)?;
         dump::run_stage(Stage::AfterCopy, cluster).await?;

@@ -100,6 +100,14 @@ pub async fn exists(client: &Client, sql: &str) -> Result<bool> {
     Ok(!rows(client, sql).await?.is_empty())
 }
 
+pub async fn is_superuser(client: &Client) -> Result<bool> {
+    exists(
+        client,
+        "SELECT WHERE current_setting('is_superuser') = 'on'",
+    )
+    .await
+}
+
 /// Runs `sql` in an open transaction. If the server refuses it, that goes on, and the error is returned.
 pub async fn attempt(client: &Client, sql: &str) -> Result<Option<tokio_postgres::error::DbError>> {
     // A syntax error is raised before any statement of its query string has run.

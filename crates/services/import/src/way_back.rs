@@ -12,7 +12,7 @@ use tokio_postgres::Client;
 
 use crate::sql::{self, literal};
 use crate::state::{Sides, State};
-use crate::{Import, removal, run, tables};
+use crate::{Import, removal, run, subscriber_limits, tables};
 
 const POLL_EVERY: Duration = Duration::from_millis(20);
 /// How long a subscriber may get no further.
@@ -210,6 +210,7 @@ pub async fn remove(
         source.batch_execute(&drop).await?;
     }
     removal::drop_slot(name, cluster).await?;
+    subscriber_limits::remove(cluster).await?;
     if sql::exists(
         cluster,
         &format!("SELECT FROM pg_roles WHERE rolname = '{name}'"),

@@ -75,9 +75,8 @@ pub async fn close(name: &str, source: &Client, evictor: &Client) -> Result<()> 
              {functions}; SELECT ledgerline_import.save_sequences('[]')"
         ))
         .await?;
-    let is_superuser = "SELECT WHERE current_setting('is_superuser') = 'on'";
     // No other role can make an event trigger, and `import check` has warned of that.
-    if sql::exists(source, is_superuser).await? {
+    if sql::is_superuser(source).await? {
         source.batch_execute(EVENT_TRIGGERS).await?;
     }
     let close = async {

@@ -59,3 +59,29 @@ def an_import_follows_an_update_beside_a_large_value_or_one_that_its_domain_does
         expect("NOT VALID: has_at" in refusal, refusal)
         move("cutover", "--yes")
         expect(move.new().error("INSERT INTO users VALUES (2, 'none')") == "23514", "the domain has lost its constraint")
+
+
+@importing("hang")
+def check_names_rows_that_need_the_sources_collation_and_functions_that_need_its_path(db):
+    """The first would stop the copy, and the second the way back. The tables and functions named `fine` would stop neither."""
+
+    def function(name, body, options=""):
+        return f"CREATE FUNCTION {name}(n int) RETURNS boolean IMMUTABLE LANGUAGE plpgsql {options} AS 'BEGIN RETURN {body}; END'"
+
+    schema = (
+        "CREATE TABLE names (name text PRIMARY KEY) PARTITION BY RANGE (name)",
+        "CREATE TABLE fine PARTITION OF names FOR VALUES FROM ('a') TO ('m'); CREATE TABLE late PARTITION OF names FOR VALUES FROM ('m') TO (MAXVALUE)",
+        "CREATE TABLE spans (id int PRIMARY KEY, low text, high text, CHECK (low < high))",
+        "INSERT INTO names VALUES ('adams'), ('Zhang'); INSERT INTO spans VALUES (1, 'adams', 'Zhang')",
+        function("fine_leaf", "abs(n) > 0"),
+        function("calls_bare", "fine_leaf(n)"),
+        function("fine_caller", "public.calls_bare(n) AND EXISTS (SELECT FROM public.spans)"),
+        function("reads_bare", "EXISTS (SELECT FROM spans)"),
+        function("fine_with_path", "fine_leaf(n)", "SET search_path = public"),
+        function("fine_unused", "fine_leaf(n)"),
+        "CREATE TABLE fine_too (id int PRIMARY KEY CHECK (fine_caller(id) AND reads_bare(id) AND fine_with_path(id)))",
+    )
+    with moving(db, *schema, locale="TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en-US'") as move:
+        checked = move.attempt("check")
+        named = all(it in checked.stdout for it in ("row of public.late", "row of public.spans", "public.calls_bare", "public.reads_bare"))
+        expect(checked.returncode and named and "fine" not in checked.stdout, checked.stdout + checked.stderr)

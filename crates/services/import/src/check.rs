@@ -11,7 +11,7 @@ use tokio_postgres::error::DbError;
 
 use crate::dump::{self, Statement};
 use crate::state::State;
-use crate::{Import, database, guard, obstacles, routines, sql, tables};
+use crate::{Import, database, guard, obstacles, ordering, routines, sql, tables};
 
 const OLDEST_SOURCE: u32 = 140_000;
 const MOST_NAMED: usize = 20;
@@ -181,7 +181,8 @@ fn warnings() -> Vec<Question> {
     vec![
         (
             format!(
-                "SELECT coalesce(to_jsonb(d) ->> 'daticulocale', to_jsonb(d) ->> 'datlocale', datcollate) FROM pg_database d WHERE {here} AND (datcollate !~* '^(C|POSIX|C.utf-?8)$' OR to_jsonb(d) ->> 'datlocprovider' = 'i')"
+                "SELECT coalesce(to_jsonb(d) ->> 'daticulocale', to_jsonb(d) ->> 'datlocale', datcollate) FROM pg_database d WHERE {here} AND {}",
+                ordering::IS_NOT_BY_BYTES
             ),
             "Ledgerline sorts text by its bytes, and the source by this collation",
             "ORDER BY, < and > on text may give other results: Zhang comes before adams. Sort by lower(...) where that matters.",
@@ -264,6 +265,7 @@ impl Import<'_> {
             findings.extend(ask(source, severity, questions).await?);
         }
         findings.extend(obstacles::find(source).await?);
+        findings.extend(ordering::check(source).await?);
         let schema = match dump::schema_of(&self.source).await {
             Ok(schema) => schema,
             Err(error) => {

@@ -31,6 +31,7 @@ mod feed;
 mod follow;
 mod guard;
 mod obstacles;
+mod ordering;
 mod pgoutput;
 mod removal;
 mod retry;

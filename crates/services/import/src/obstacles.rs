@@ -64,6 +64,11 @@ fn questions() -> Vec<Question> {
             "PostgreSQL would stop at an update of a row whose old value breaks one. If you need a way back, run ALTER DOMAIN ... VALIDATE CONSTRAINT.",
         ),
         (
+            functions_that_need_a_path(),
+            "there can be no way back, because checks, indexes or generated columns call these functions, which name objects without their schemas",
+            "PostgreSQL's subscriber has an empty search path. If you need a way back, run ALTER FUNCTION ... SET search_path on each.",
+        ),
+        (
             columns_containing("true", "y.oid = 'xid8'::regtype"),
             "there can be no way back, because these columns hold transaction ids",
             "The cluster's ids are far above the source's, so after going back a poller would pass over new rows.",
@@ -83,6 +88,30 @@ fn questions() -> Vec<Question> {
             "PostgreSQL would look for rows by that key, which a change feed does not send. If you need a way back, use a key of plain columns.",
         ),
     ]
+}
+
+/// A query for the functions that applying a row can call, and whose bodies name a user's relation, type
+/// or function without its schema. Calls are followed by name, and not past a function that sets its own path.
+fn functions_that_need_a_path() -> String {
+    format!(
+        r#"WITH RECURSIVE own (oid, name, body) AS (
+           SELECT p.oid, lower(proname), lower(prosrc) FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
+           WHERE {0} AND NOT EXISTS (SELECT FROM unnest(proconfig) setting WHERE setting ~ '^search_path=')),
+         called (oid) AS (
+           SELECT refobjid FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND (classid = 'pg_constraint'::regclass
+             OR classid = 'pg_class'::regclass AND objid IN (SELECT oid FROM pg_class WHERE relkind IN ('r', 'i'))
+             OR classid = 'pg_attrdef'::regclass AND objid IN (SELECT d.oid FROM pg_attrdef d
+               JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) AND attgenerated <> ''))
+           UNION SELECT callee.oid FROM called JOIN own USING (oid), regexp_matches(own.body, '(\w+)"?\s*\(', 'g') call, own callee
+           WHERE callee.name = call[1] COLLATE "C")
+         SELECT oid::regprocedure FROM called JOIN own USING (oid)
+         WHERE EXISTS (SELECT FROM regexp_matches(body, '(?:\m(?:from|join)\s|::)\s*"?(\w+)\M(?!"?\.)', 'g') word
+             JOIN pg_type ON lower(typname) = word[1] COLLATE "C" JOIN pg_namespace n ON n.oid = typnamespace WHERE {0})
+           OR EXISTS (SELECT FROM regexp_matches(body, '(?<!\."?)\m(\w+)"?\s*\(', 'g') word
+             JOIN pg_proc ON lower(proname) = word[1] COLLATE "C" JOIN pg_namespace n ON n.oid = pronamespace
+             GROUP BY proname HAVING bool_and({0}))"#,
+        sql::USER_SCHEMA
+    )
 }
 
 /// A query for the replicated columns, in the tables `c` that pass `tables`, whose values can contain

@@ -41,10 +41,12 @@ Another changes the reports between the suspicion and its confirmation. The plan
 | a chain, peeling off what no cycle leads to first | 30 to 39% | 76% | 0.56 s | 0.24 to 0.50 s | kept their locks |
 | 9,750 sharers and as many waiters, with only the reports mended | 12 to 19% | 53 to 68% | 1.1 to 1.9 s | 0.09 to 0.24 s, and one lost its locks | lost them |
 | the same, with the queue's counts and the lists of followers | 12 to 14% | 65% | 0.14 s | 0.09 to 0.21 s | kept them |
+| a star, behind one batch | 30 to 34% | 72% | 0.58 s | 0.21 to 0.53 s | kept its locks |
+| all behind one row | 10 to 12% | 72% | 0.51 s | 0.11 to 0.43 s | kept its lock |
 
 Nearly all of an oracle's share is on the searching thread. The wrong guess was that reports were a leader's only quadratic cost: a profile showed two more.
 
-While the whole crowd arrived within 3 s, the bystander waited up to 1 s. The chain drained at only 12 to 21 a second, since each hop waited for a data node that was
+While the whole crowd arrived within 3 s, the bystander waited up to 1.7 s. The chain drained at only 12 to 21 a second, since each hop waited for a data node that was
 sweeping and reporting for 85 shards. That work is linear, but is repeated 20 to 100 times a second. The chain has yet to be timed in a release build on a quiet machine.
 
 ## What is still more than linear

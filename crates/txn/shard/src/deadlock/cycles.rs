@@ -60,12 +60,12 @@ pub fn search<'a>(reports: impl IntoIterator<Item = (&'a Reporter, &'a Vec<WaitG
     if base::planted!("take-a-chain-for-a-cycle") {
         edges.clone_from(&graph.edges);
     }
-    if edges.is_empty() {
-        return Cycles::default();
-    }
     let mut is_on_a_cycle = vec![false; graph.nodes];
     edges.iter().for_each(|it| is_on_a_cycle[it.from] = true);
     let mut by_age = Vec::from_iter((0..waits.len()).filter(|it| is_on_a_cycle[*it]));
+    if by_age.is_empty() {
+        return Cycles::default();
+    }
     by_age.sort_by_key(|it| waits[*it].1.age());
     let mut ranks = vec![0; graph.nodes];
     (by_age.iter().zip(1..)).for_each(|(wait, rank)| ranks[*wait] = rank);

@@ -35,3 +35,12 @@ def a_notification_does_not_commit_after_its_sender_has_lost_the_right_to_connec
     admin("REVOKE CONNECT ON DATABASE ledgerline FROM PUBLIC")
     errors = [sender.error("COMMIT") for sender in senders]
     expect(errors == ["42501"] * 2, f"their commits ended with {errors}")
+
+
+@case("promise", coordinators=1, control=False)
+def a_new_temporary_table_does_not_commit_after_its_owner_has_lost_the_right_to_make_one(db):
+    """PostgreSQL commits it too, but the manual says that a write's rights are judged again at its commit."""
+    admin, clerk = users(db, "clerk")
+    clerk("BEGIN", "CREATE TEMP TABLE scratch (n int)")
+    admin("REVOKE TEMP ON DATABASE ledgerline FROM PUBLIC")
+    expect(clerk.error("COMMIT"), "it committed")

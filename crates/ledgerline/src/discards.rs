@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 
 use base::{HashMap, Timestamp};
 use node::{Archive, Discard, Fate};
+use oracle::Calendar;
 use serde_json::{Value, json};
 
 /// Far more than the first line takes.
@@ -20,6 +21,7 @@ const MAX_HEADER_BYTES: u64 = 4096;
 
 pub struct DiscardFile {
     path: PathBuf,
+    calendar: Calendar,
     /// Made only once there is something to list.
     draft: Option<Draft>,
     is_finished: bool,
@@ -35,10 +37,11 @@ struct Draft {
 }
 
 impl DiscardFile {
-    pub fn at(path: PathBuf) -> Self {
+    pub fn at(path: PathBuf, calendar: Calendar) -> Self {
         let (draft, is_finished) = (None, false);
         Self {
             path,
+            calendar,
             draft,
             is_finished,
             has_labels: false,
@@ -108,14 +111,14 @@ impl Archive for DiscardFile {
             changes: 0,
             whole: 0,
         });
-        writeln!(draft.file, "{}", header(cut))
+        writeln!(draft.file, "{}", header(cut, &self.calendar))
     }
 
     fn write(&mut self, discards: Vec<Discard>) -> io::Result<()> {
         let draft = self.draft.as_mut().expect("an archive is begun first");
         for discard in discards {
             let is_whole = matches!(discard.fate, Fate::Committed(at) if at <= draft.whole_through);
-            let mut line = line(&discard);
+            let mut line = line(&discard, &self.calendar);
             line["whole"] = is_whole.into();
             self.has_labels |= line.get("ranks").is_some();
             writeln!(draft.file, "{line}")?;
@@ -144,7 +147,8 @@ fn folder_of(file: &Path) -> &Path {
     folder.unwrap_or(Path::new("."))
 }
 
-fn header(cut: Option<Timestamp>) -> String {
+fn header(cut: Option<Timestamp>, calendar: &Calendar) -> String {
+    let time = |moment| time(moment, calendar);
     let timestamp = cut.map(|it| it.to_string());
     json!({ "discarded_after": cut.map(time), "timestamp": timestamp }).to_string()
 }
@@ -153,7 +157,9 @@ fn header(cut: Option<Timestamp>) -> String {
 pub fn find(path: &Path, cut: Timestamp) -> Option<PathBuf> {
     let is_of_cut = |path: &PathBuf| {
         let file = File::open(path).map(|it| BufReader::new(it.take(MAX_HEADER_BYTES)));
-        file.is_ok_and(|it| it.lines().next().and_then(Result::ok) == Some(header(Some(cut))))
+        let header = file.ok().and_then(|it| it.lines().next()?.ok());
+        let header = header.and_then(|line| serde_json::from_str::<Value>(&line).ok());
+        header.is_some_and(|header| header["timestamp"] == cut.to_string())
     };
     let files = fs::read_dir(folder_of(path))
         .ok()?
@@ -168,7 +174,8 @@ pub fn find(path: &Path, cut: Timestamp) -> Option<PathBuf> {
 }
 
 /// Timestamps are strings, since not every reader of JSON keeps 64 bits of a number.
-fn line(discard: &Discard) -> Value {
+fn line(discard: &Discard, calendar: &Calendar) -> Value {
+    let time = |moment| time(moment, calendar);
     let mut line = match discard.fate {
         Fate::Committed(at) => json!({ "commit": at.to_string(), "time": time(at) }),
         Fate::Unfinished(start) => json!({ "unfinished": start.to_string(), "time": time(start) }),
@@ -226,7 +233,11 @@ fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
-pub fn time(moment: Timestamp) -> String {
-    let time = jiff::Timestamp::from_nanosecond(moment.0.into());
-    time.map_or_else(|_| moment.to_string(), |it| format!("{it:.6}"))
+pub fn time_of_day(moment: Timestamp, calendar: &Calendar) -> jiff::Timestamp {
+    let nanoseconds = calendar.time_of(moment).0;
+    jiff::Timestamp::from_nanosecond(nanoseconds.into()).expect("it is before the year 2555")
+}
+
+pub fn time(moment: Timestamp, calendar: &Calendar) -> String {
+    format!("{:.6}", time_of_day(moment, calendar))
 }

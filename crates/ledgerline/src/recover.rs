@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use base::{GroupId, Timestamp};
 use node::{Admin, LastCopy, Later, Loss, RecoverError, RecoveryPlan};
+use oracle::Calendar;
 
 use crate::admin::Target;
-use crate::discards::{self, DiscardFile, time};
+use crate::discards::{self, DiscardFile, time, time_of_day};
 use crate::output::{confirms, counted, say};
 
 const STOPS: &str = "\
@@ -73,12 +74,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let name = jiff::Timestamp::now().strftime("discarded-%Y%m%dT%H%M%SZ.jsonl");
     let default = || (args.target.dir.clone().unwrap_or_default()).join(name.to_string());
     let path = args.discarded.clone().unwrap_or_else(default);
-    let (mut file, shown) = (DiscardFile::at(path.clone()), path.clone());
-    let confirm = move |plan: &RecoveryPlan| {
-        say(describe(plan, &shown)).is_ok() && (args.yes || confirms("recover"))
-    };
-    let looked_for = path.clone();
-    let done = args.target.ask(async move |admin| {
+    let shown = path.clone();
+    let (done, calendar) = args.target.ask(async move |admin| {
+        let calendar = admin.cautious_calendar().await;
+        let mut file = DiscardFile::at(shown.clone(), calendar.clone());
+        let confirm = |plan: &RecoveryPlan| {
+            say(describe(plan, &shown, &calendar)).is_ok() && (args.yes || confirms("recover"))
+        };
         let later = match args.keep_later {
             true => Later::Keep(&mut file),
             false => Later::Discard(&mut file),
@@ -89,24 +91,32 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         if let Err(RecoverError::NothingLost | RecoverError::NotNeeded(_)) = done
             && let Some((loss, ended)) = admin.last_loss().await
         {
-            let loss = describe_past(loss, &looked_for);
-            say(format!("a recovery ended at {}: {loss}", time(ended)))?;
+            let loss = describe_past(loss, &shown, &calendar);
+            say(format!(
+                "a recovery ended at {}: {loss}",
+                time(ended, &calendar)
+            ))?;
         }
-        Ok(done?)
+        Ok((done?, calendar))
     })?;
+    report(&done, &path, &calendar)
+}
+
+/// Says what the recovery has given up. `path` is that of its file of discarded commits.
+fn report(done: &RecoveryPlan, path: &Path, calendar: &Calendar) -> anyhow::Result<()> {
     match done.loss {
         Some(loss) if done.is_overtaken => say(format!(
             "another run has ended this recovery: {}",
-            describe_past(loss, &path)
+            describe_past(loss, path, calendar)
         ))?,
         None if done.is_overtaken => {
             say("another run has ended this recovery, and discarded nothing")?
         }
         None if done.sets_copies_aside || done.lists_copies || done.changes > 0 => say(SET_ASIDE)?,
-        None => say(describe_no_known_loss(done.unproven_after))?,
+        None => say(describe_no_known_loss(done.unproven_after, calendar))?,
         Some(Loss::After(cut)) => say(format!(
             "the cluster is as it was at {}; {} since then are in {}",
-            time(cut),
+            time(cut, calendar),
             counted(done.changes, "change"),
             path.display()
         ))?,
@@ -133,13 +143,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ))
 }
 
-fn describe_no_known_loss(unproven_after: Option<Timestamp>) -> String {
+fn describe_no_known_loss(unproven_after: Option<Timestamp>, calendar: &Calendar) -> String {
     match unproven_after {
         None => "no last copy was behind, so no commit is lost".into(),
         Some(moment) => format!(
             "nothing was discarded, but with the oracles lost too, nothing shows that the last copies had kept up\n\
              any commit after {} may be lost: check your own records from then on",
-            time(moment)
+            time(moment, calendar)
         ),
     }
 }
@@ -166,7 +176,7 @@ async fn rename_labels(file: &DiscardFile, admin: &Admin) -> anyhow::Result<()> 
     Ok(())
 }
 
-fn describe_past(loss: Loss, path: &Path) -> String {
+fn describe_past(loss: Loss, path: &Path, calendar: &Calendar) -> String {
     let Loss::After(cut) = loss else {
         return "it kept later commits, so transactions may be left in part".into();
     };
@@ -176,43 +186,43 @@ fn describe_past(loss: Loss, path: &Path) -> String {
     });
     format!(
         "it discarded every commit after {}, and wrote them to {file}",
-        time(cut)
+        time(cut, calendar)
     )
 }
 
 /// What is at stake, for the question that comes before any node is evicted.
-fn describe_risk(cut: Option<Timestamp>) -> String {
+fn describe_risk(cut: Option<Timestamp>, calendar: &Calendar) -> String {
     let Some(cut) = cut else {
         return UNKNOWN_RISK.into();
     };
-    let age = (jiff::Timestamp::now().as_second()).saturating_sub_unsigned(cut.0 / 1_000_000_000);
+    let age = jiff::Timestamp::now().as_second() - time_of_day(cut, calendar).as_second();
     format!(
         "If a last copy lacks commits, every commit since about {} will be discarded, at every shard.\n\
          That is the last {:#}.",
-        time(cut),
+        time(cut, calendar),
         jiff::SignedDuration::from_secs(age.max(1))
     )
 }
 
-fn describe(plan: &RecoveryPlan, file: &Path) -> String {
+fn describe(plan: &RecoveryPlan, file: &Path, calendar: &Calendar) -> String {
     match plan.loss {
         None if plan.lists_copies => format!("{LISTS}\n"),
-        None => describe_groups(plan),
+        None => describe_groups(plan, calendar),
         Some(Loss::InPart) => format!("{IN_PART}\n"),
         Some(Loss::After(cut)) => format!(
             "A last copy lacks commits. So that no transaction is left in part, the whole cluster will go \
              back to\n{}. Every later commit will be discarded, at every shard.\n\
              What is left of them, {}, will first be written to {}.\n\
              If you decline, the cluster stays stopped until this is run again, perhaps with --keep-later.\n",
-            time(cut),
+            time(cut, calendar),
             counted(plan.changes, "change"),
             file.display()
         ),
     }
 }
 
-fn describe_groups(plan: &RecoveryPlan) -> String {
-    let copies = Vec::from_iter(plan.groups.iter().map(describe_copy));
+fn describe_groups(plan: &RecoveryPlan, calendar: &Calendar) -> String {
+    let copies = Vec::from_iter(plan.groups.iter().map(|it| describe_copy(it, calendar)));
     let has = |is_so: fn(GroupId) -> bool| plan.groups.iter().any(|it| is_so(it.group));
     let losses = [
         (has(|it| it == GroupId::MAP), MAP_LOSSES),
@@ -237,18 +247,18 @@ fn describe_groups(plan: &RecoveryPlan) -> String {
              Start any that you can first. Make sure that the rest are switched off, and not merely out of reach."
         ));
     }
-    parts.push(describe_risk(plan.likely_cut));
+    parts.push(describe_risk(plan.likely_cut, calendar));
     parts.push(format!("{STOPS}\n"));
     parts.join("\n\n").trim_start().to_owned()
 }
 
-fn describe_copy(copy: &LastCopy) -> String {
+fn describe_copy(copy: &LastCopy, calendar: &Calendar) -> String {
     let group = match copy.group.shard() {
         Some(shard) => format!("shard {shard}"),
         None if copy.group == GroupId::MAP => "the cluster map".into(),
         None => "the oracle".into(),
     };
-    let time = (copy.last_used).and_then(|it| jiff::Timestamp::from_nanosecond(it.0.into()).ok());
+    let time = copy.last_used.map(|it| time_of_day(it, calendar));
     let time = time.map_or(String::new(), |it| format!(", last used at about {it:.0}"));
     let warning = match copy.misses_commits {
         true => "; that copy lacks commits",

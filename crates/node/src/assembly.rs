@@ -300,6 +300,10 @@ impl Assembly {
             group(GroupId::ORACLE, commits.oracle),
             settings.oracle,
         );
+        let own_map = map_replica.clone();
+        gauge.follow_cluster_version(move || {
+            (own_map.applied_map()).map_or(base::ClusterVersion::FIRST, |map| map.cluster_version())
+        });
         shard::serve_deadlock_detector(host, server);
         coordinator::serve_lock_directory(host, server);
         shard::gc::serve_safe_point_service(host, server, settings.history);

@@ -116,6 +116,8 @@ fn bodies_of(method: Method) -> Bodies {
         Method::LogCarriedDecisions => oracle::fuzz::LOG_CARRIED_DECISIONS,
         Method::IsDiskFilling => oracle::fuzz::IS_DISK_FILLING,
         Method::VoidTickets => oracle::fuzz::VOID_TICKETS,
+        Method::Calendar => oracle::fuzz::CALENDAR,
+        Method::Overtake => oracle::fuzz::OVERTAKE,
         Method::LeapPast => oracle::fuzz::LEAP_PAST,
         Method::ReadCarried => oracle::fuzz::READ_CARRIED,
         Method::DrawsOfSequence => oracle::fuzz::DRAWS_OF_SEQUENCE,

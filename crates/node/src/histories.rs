@@ -28,6 +28,17 @@ pub(crate) struct Histories {
     pub window: Duration,
 }
 
+impl Histories {
+    /// The latest history that any of these nodes knows, and how far ahead a primary reserves timestamps.
+    pub fn latest_in(answers: &[Self]) -> (Timeline, Duration) {
+        let window = answers.iter().map(|it| it.window).max().unwrap_or_default();
+        let timelines = answers.iter().flat_map(|answer| {
+            (answer.shards.iter().map(History::timeline)).chain(answer.timelines.clone())
+        });
+        (Timeline::latest(timelines.collect()), window)
+    }
+}
+
 impl Message for AskHistories {
     const METHOD: Method = Method::Histories;
 }

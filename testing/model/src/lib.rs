@@ -8,6 +8,7 @@
 //! | [`standby`] | a standby's direct answer to a coordinator, with elections and an old disk |
 //! | [`gateway`] | threads whose calls to the oracle share batches |
 //! | [`gaps`] | the timestamps that the oracle leaves below a commit, for its changes |
+//! | [`calendar`] | the leads that the oracle logs, by which a timestamp's time of day is told |
 //! | [`row`] | one row's additions and spills, through elections, handovers and splits |
 //! | [`hot_row`] | how a row passes between writers and adders |
 //! | [`index_load`] | an entry that is loaded from a snapshot with no lock, while writers change its row |
@@ -36,6 +37,7 @@
 //! `search` runs the large ones. Only [`coordinator`] runs code of the database, so a change to any
 //! other protocol must be made here too.
 
+pub mod calendar;
 pub mod carried;
 pub mod commit;
 pub mod coordinator;

@@ -197,7 +197,7 @@ async fn follow(
             let following = operator.run(&repository, async |job| job.follow().await);
             let ending = host.timeout(random.span(PAUSE..=span), following).await;
             operator.machine.crash();
-            is_held |= matches!(operator.progress.take(), Some(Progress::Following(_)));
+            is_held |= matches!(operator.progress.take(), Some(Progress::Following(..)));
             match ending {
                 Ok(Err(Error::HistoryGone)) if !is_held || may_lapse.take() => {
                     (repository, is_held) = (Rc::default(), false);
@@ -247,7 +247,7 @@ async fn restore(sim: &Sim, evidence: &Evidence) -> Result<(), Violation> {
     let (operator, moment) = (Operator::drawn(sim, &cluster), evidence.moment);
     let run = async || match operator
         .run(&evidence.repository, async move |job| {
-            job.restore(Some(moment)).await
+            job.restore(Some(backup::Moment::Timestamp(moment))).await
         })
         .await
     {

@@ -5,11 +5,14 @@ use bytes::Bytes;
 use multiraft::Position;
 use serde::{Deserialize, Serialize};
 
+use crate::calendar::Lead;
 use crate::{CarriedCommit, CatalogEpoch, Draw, Outcome, Succession, Tenure, Ticket};
 
 pub const LIMITS_KEY: &[u8] = b"limits";
 pub const LINEAGE_KEY: &[u8] = b"lineage";
 pub const SUCCESSIONS_KEY: &[u8] = b"terms";
+/// The value is a [`Calendar`](crate::Calendar). From cluster version 9.
+pub const CALENDAR_KEY: &[u8] = b"years";
 pub const RETENTION_KEY: &[u8] = b"retention";
 pub const VOID_KEY: &[u8] = b"void";
 pub const TENURES_KEY: &[u8] = b"tenures";
@@ -60,6 +63,8 @@ pub enum Command<'a> {
     Logged(Vec<(Tenure, Timestamp)>),
     /// No ticket below this will commit, unless it already has.
     Void(Ticket),
+    /// How far timestamps are ahead of the wall clock. From cluster version 9.
+    Ahead(Lead),
 }
 
 impl Command<'_> {
@@ -329,6 +334,13 @@ mod tests {
         for (command, bytes) in golden {
             assert_eq!(codec::encode(&command), bytes);
         }
+    }
+
+    #[test]
+    fn a_lead_keeps_its_bytes() {
+        let (from, ahead) = (Timestamp(7), std::time::Duration::new(2, 3));
+        let command = Command::Ahead(Lead { from, ahead });
+        assert_eq!(codec::encode(&command), [16, 7, 2, 3]);
     }
 
     #[test]

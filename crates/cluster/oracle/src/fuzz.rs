@@ -5,13 +5,15 @@ use rpc::fuzz::Bodies;
 
 use crate::format::Command;
 use crate::protocol::{
-    Ask, AwaitReceipt, ChangeCatalog, Decide, DecideCarrying, DecideSpaced, DrawsOfSequence,
-    IsDiskFilling, LatestDraw, LeapCatalog, LeapPast, ReadCarried, Second, Summarize, Timestamps,
-    UnconfirmedTimestamps, VoidTickets, WallClock,
+    Ask, AskCalendar, AwaitReceipt, ChangeCatalog, Decide, DecideCarrying, DecideSpaced,
+    DrawsOfSequence, IsDiskFilling, LatestDraw, LeapCatalog, LeapPast, Overtake, ReadCarried,
+    Second, Summarize, Timestamps, UnconfirmedTimestamps, VoidTickets, WallClock,
 };
 
 pub const TIMESTAMPS: Bodies = Bodies::request::<Timestamps>();
 pub const LEAP_CATALOG: Bodies = Bodies::request::<LeapCatalog>();
+pub const CALENDAR: Bodies = Bodies::request::<AskCalendar>();
+pub const OVERTAKE: Bodies = Bodies::request::<Overtake>();
 pub const LEAP_PAST: Bodies = Bodies::request::<LeapPast>();
 pub const CHANGE_CATALOG: Bodies = Bodies::request::<ChangeCatalog>();
 pub const UNCONFIRMED_TIMESTAMPS: Bodies = Bodies::request::<UnconfirmedTimestamps>();

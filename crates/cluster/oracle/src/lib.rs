@@ -16,9 +16,11 @@
 //! - The rows that a commit [carries](Carried) are logged in one command with its record, and are kept until
 //!   their shards have logged them. Once a leader has taken over, no earlier leader's rows commit.
 //!
-//! Clocks only make timestamps readable. This crate knows nothing of locks or routes, nor what is in a row. Its log of
+//! Clocks only make timestamps readable, by way of the [`Calendar`].
+//! This crate knows nothing of locks or routes, nor what is in a row. Its log of
 //! decisions is the commit table of Omid (Shacham et al., FAST 2017), read lazily as in Percolator.
 
+mod calendar;
 mod carried;
 mod client;
 mod decision;
@@ -43,6 +45,7 @@ use std::time::Duration;
 use base::{Generation, Timestamp};
 use serde::{Deserialize, Serialize};
 
+pub use calendar::{Calendar, TimeOfDay};
 pub use carried::{
     Carried, CarriedCommit, CarriedStatistics, MAX_CARRIED_BYTES, NoTakeover, Tenure,
 };

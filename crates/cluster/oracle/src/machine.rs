@@ -1,10 +1,10 @@
 //! What the three oracles replicate, and how one of them comes to serve.
 
-use std::cell::{Cell, Ref, RefCell, RefMut};
+use std::cell::{Cell, OnceCell, Ref, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{GroupId, Host, Timestamp, codec};
+use base::{ClusterVersion, GroupId, Host, Timestamp, codec};
 use multiraft::{Leadership, Replicas, StateMachine, Witness};
 use rpc::Links;
 use storage::{Batch, DiskError, Space, Store, View};
@@ -12,7 +12,7 @@ use storage::{Batch, DiskError, Space, Store, View};
 use crate::carried::{CarriedStatistics, HeldRows};
 use crate::disks::Disks;
 use crate::draws::Draws;
-use crate::format::{Command, LIMITS_KEY, Limits, PageNumber, VOID_KEY};
+use crate::format::{CALENDAR_KEY, Command, LIMITS_KEY, Limits, PageNumber, VOID_KEY};
 use crate::lineage::Lineage;
 use crate::pages::Pages;
 use crate::positions::Positions;
@@ -20,10 +20,10 @@ use crate::primary::{Decider, Issuer, Primary};
 use crate::protocol::{Grant, Progress};
 use crate::receipts::Receipts;
 use crate::successions::Successions;
-use crate::{Outcome, Settings, Stamp, Ticket};
+use crate::{Calendar, Outcome, Settings, Stamp, Ticket};
 
 /// Allows for timestamps that were issued and that no shard had yet seen.
-const FORCED_RECOVERY_MARGIN: Duration = Duration::from_secs(60);
+pub const FORCED_RECOVERY_MARGIN: Duration = Duration::from_secs(60);
 
 /// What the last copy of the oracle must apply, given the latest timestamp that any shard has used.
 pub fn forced_recovery_commands(last_used: Timestamp) -> Vec<Vec<u8>> {
@@ -41,6 +41,9 @@ pub struct Applied {
     draws: RefCell<Draws>,
     lineage: RefCell<Lineage>,
     successions: RefCell<Successions>,
+    calendar: RefCell<Calendar>,
+    /// Tells the version in force, as far as this node has heard.
+    pub cluster_version: OnceCell<Box<dyn Fn() -> ClusterVersion>>,
     held: RefCell<HeldRows>,
     void_below: Cell<Ticket>,
     /// Not replicated. Each primary in this process adds to it.
@@ -58,6 +61,8 @@ impl Applied {
             draws: RefCell::default(),
             lineage: RefCell::default(),
             successions: RefCell::default(),
+            calendar: RefCell::default(),
+            cluster_version: OnceCell::new(),
             held: RefCell::default(),
             void_below: Cell::default(),
             statistics: RefCell::default(),
@@ -83,6 +88,14 @@ impl Applied {
 
     pub fn successions(&self) -> Ref<'_, Successions> {
         self.successions.borrow()
+    }
+
+    pub fn calendar(&self) -> Ref<'_, Calendar> {
+        self.calendar.borrow()
+    }
+
+    pub fn may_log_leads(&self) -> bool {
+        (self.cluster_version.get()).is_some_and(|version| version() >= ClusterVersion::V9)
     }
 
     pub fn held(&self) -> Ref<'_, HeldRows> {
@@ -124,6 +137,7 @@ pub struct Machine {
     replicas: Replicas,
     links: Links,
     limits: Limits,
+    is_calendar_unsaved: bool,
     applied: Rc<Applied>,
     receipts: Rc<Receipts>,
     primary: Rc<RefCell<Option<Primary>>>,
@@ -144,6 +158,7 @@ impl Machine {
             replicas: replicas.clone(),
             links: links.clone(),
             limits: Limits::default(),
+            is_calendar_unsaved: false,
             applied,
             receipts,
             primary,
@@ -166,6 +181,9 @@ impl StateMachine for Machine {
         let saved = store.get(GroupId::ORACLE, Space::State, VOID_KEY)?;
         let void_below = saved.map(|bytes| codec::decode(&bytes)).transpose()?;
         self.applied.void_below.set(void_below.unwrap_or_default());
+        let saved = store.get(GroupId::ORACLE, Space::State, CALENDAR_KEY)?;
+        let calendar = saved.map(|bytes| codec::decode(&bytes)).transpose()?;
+        self.applied.calendar.replace(calendar.unwrap_or_default());
         Ok(())
     }
 
@@ -200,6 +218,10 @@ impl StateMachine for Machine {
             Command::Receipt(_) => {}
             Command::Lead(nonce) => self.applied.lineage.borrow_mut().extend(nonce),
             Command::Succeed(it) => self.applied.successions.borrow_mut().push(it),
+            Command::Ahead(lead) => {
+                self.applied.calendar.borrow_mut().push(lead);
+                self.is_calendar_unsaved = true;
+            }
             Command::DecideCarrying(it) => {
                 (it.records.iter()).for_each(|(ticket, record)| pages.insert(ticket, record));
                 // The first byte names the command.
@@ -230,6 +252,10 @@ impl StateMachine for Machine {
         self.applied.lineage.borrow_mut().save(batch);
         self.applied.successions.borrow_mut().save(batch);
         self.applied.held.borrow_mut().save(batch);
+        if std::mem::take(&mut self.is_calendar_unsaved) {
+            let calendar = codec::encode(&*self.applied.calendar());
+            batch.put(GroupId::ORACLE, Space::State, &[CALENDAR_KEY], &[&calendar]);
+        }
         if self.applied.void_below() > Ticket::default() {
             let void_below = codec::encode(&self.applied.void_below());
             batch.put(GroupId::ORACLE, Space::State, &[VOID_KEY], &[&void_below]);
@@ -248,10 +274,14 @@ impl StateMachine for Machine {
 
     fn lead(&mut self, leadership: Leadership) {
         let (host, applied) = (&self.host, self.applied.clone());
-        let window = applied.settings.window;
         // Nothing is issued until a reservation is committed, and that is logged after this.
         drop(leadership.propose(codec::encode(&Command::Lead(host.random()))));
-        let issuer = Rc::new(Issuer::new(host, leadership.clone(), self.limits, window));
+        let issuer = Rc::new(Issuer::new(
+            host,
+            leadership.clone(),
+            self.limits,
+            applied.clone(),
+        ));
         issuer.log_succession();
         let decider = Rc::new(Decider::new(
             host,

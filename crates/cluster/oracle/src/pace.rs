@@ -5,7 +5,7 @@ use std::time::Duration;
 use base::{Instant, Timestamp};
 
 /// Timestamps run at most one part in this many faster or slower than the monotonic clock.
-const SLEW: u32 = 10;
+pub const SLEW: u32 = 10;
 /// A new primary follows its wall clock this far ahead at once, to make up for an outage.
 const MAX_LEAP: Duration = Duration::from_secs(60 * 60);
 /// Clocks agree if they are no further apart than this.
@@ -58,10 +58,20 @@ impl Pace {
         self.time
     }
 
+    /// How far it has to go to reach `target`.
+    pub fn distance_to(&self, target: Timestamp) -> Duration {
+        Duration::from_nanos(target.0.saturating_sub(self.time.0))
+    }
+
+    /// Goes straight to `target`, however far ahead that is. It counts against no later [leap](Self::leap_to).
+    pub fn overtake(&mut self, target: Timestamp) {
+        self.time = self.time.max(target);
+    }
+
     /// Goes straight to `target`, unless its leaps would then have put it more than `max_lead` ahead.
     /// Returns whether it has reached that. It must just have been [read](Self::read).
     pub fn leap_to(&mut self, target: Timestamp, max_lead: Duration) -> bool {
-        let length = Duration::from_nanos(target.0.saturating_sub(self.time.0));
+        let length = self.distance_to(target);
         let is_allowed = self.lead + length <= max_lead;
         if is_allowed {
             (self.time, self.lead) = (self.time + length, self.lead + length);

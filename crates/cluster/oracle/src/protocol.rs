@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::carried::MAX_PART_OVERHEAD_BYTES;
 use crate::lineage::TermId;
-use crate::{Answer, CarriedCommit, CatalogEpoch, Reads, Recorded, Stamp, Tenure, Ticket, Verdict};
+use crate::{
+    Answer, Calendar, CarriedCommit, CatalogEpoch, Reads, Recorded, Stamp, Tenure, Ticket, Verdict,
+};
 
 /// Asks for `count` consecutive timestamps.
 #[derive(Serialize, Deserialize)]
@@ -41,6 +43,14 @@ pub struct LeapCatalog;
 /// Asks that timestamps skip ahead of this one. The reply says whether they have. From cluster version 8.
 #[derive(Serialize, Deserialize)]
 pub struct LeapPast(pub Timestamp);
+
+/// Asks that timestamps go on above this one, however far ahead it is. From cluster version 9.
+#[derive(Serialize, Deserialize)]
+pub struct Overtake(pub Timestamp);
+
+/// Asks any oracle what it knows of the times of the timestamps from this one on. From cluster version 9.
+#[derive(Serialize, Deserialize)]
+pub struct AskCalendar(pub Timestamp);
 
 /// Asks another oracle what its wall clock says.
 #[derive(Serialize, Deserialize)]
@@ -289,6 +299,22 @@ impl Message for LeapPast {
 
 impl Request for LeapPast {
     type Reply = Reply<bool>;
+}
+
+impl Message for Overtake {
+    const METHOD: Method = Method::Overtake;
+}
+
+impl Request for Overtake {
+    type Reply = Reply<()>;
+}
+
+impl Message for AskCalendar {
+    const METHOD: Method = Method::Calendar;
+}
+
+impl Request for AskCalendar {
+    type Reply = Calendar;
 }
 
 impl Message for UnconfirmedTimestamps {

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::future::ready;
 use std::rc::Rc;
 
-use base::{GroupId, Host};
+use base::{ClusterVersion, GroupId, Host};
 use multiraft::{Deposed, GroupSpec, Replicas};
 use rpc::{Links, Request, Server};
 use storage::Store;
@@ -14,9 +14,9 @@ use crate::lineage::TermId;
 use crate::machine::{Applied, Machine};
 use crate::primary::Primary;
 use crate::protocol::{
-    Ask, AwaitReceipt, ChangeCatalog, Decide, DecideCarrying, DecideSpaced, Decided,
-    DrawsOfSequence, IsDiskFilling, LatestDraw, LeapCatalog, LeapPast, ReadCarried, Refusal,
-    Second, Share, Summarize, Timestamps, UnconfirmedTimestamps, VoidTickets, WallClock,
+    Ask, AskCalendar, AwaitReceipt, ChangeCatalog, Decide, DecideCarrying, DecideSpaced, Decided,
+    DrawsOfSequence, IsDiskFilling, LatestDraw, LeapCatalog, LeapPast, Overtake, ReadCarried,
+    Refusal, Second, Share, Summarize, Timestamps, UnconfirmedTimestamps, VoidTickets, WallClock,
 };
 use crate::receipts::Receipts;
 use crate::{CarriedStatistics, Settings};
@@ -43,6 +43,10 @@ pub fn serve(
     server.serve(move |Second| ready(standby.confirmation(GroupId::ORACLE)));
     server.on_request(move |WallClock, responder| responder.reply(&clock.wall_clock()));
     server.on_request(move |IsDiskFilling, responder| responder.reply(&disks.is_own_filling()));
+    let applied = door.applied.clone();
+    server.on_request(move |AskCalendar(first), responder| {
+        responder.reply(&applied.calendar().since(first));
+    });
     let receipts = Rc::new(Receipts::default());
     let awaited = receipts.clone();
     server.on_request(move |AwaitReceipt(receipt), responder| awaited.ask(receipt, responder));
@@ -63,6 +67,12 @@ pub fn serve(
 pub struct Gauge(Rc<Applied>);
 
 impl Gauge {
+    /// Tells the oracle how to find the cluster version in force. Until then it logs nothing that waits for one.
+    pub fn follow_cluster_version(&self, version: impl Fn() -> ClusterVersion + 'static) {
+        let is_first = self.0.cluster_version.set(Box::new(version)).is_ok();
+        assert!(is_first, "it is set once");
+    }
+
     pub fn carried(&self) -> CarriedStatistics {
         CarriedStatistics {
             held_bytes: self.0.held().bytes(),
@@ -102,6 +112,9 @@ impl Door {
         });
         self.admit(server, async |_, it, LeapPast(target)| {
             Ok(it.issuer.leap_past(target).await?)
+        });
+        self.admit(server, async |_, it, Overtake(target)| {
+            Ok(it.issuer.overtake(target).await?)
         });
         self.admit(server, async |door, it, decide: Decide| {
             let gaps = Vec::new();

@@ -14,7 +14,7 @@ use storage::{Disk, DiskError, View};
 use crate::format::Command;
 use crate::lineage::{Lineage, TermId};
 use crate::successions::Successions;
-use crate::{PrimaryId, Reliance, Succession};
+use crate::{Calendar, PrimaryId, Reliance, Succession};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Timeline {
@@ -90,6 +90,12 @@ impl Timeline {
     /// Whether it has lost the position or the timestamp of `reliance`. One that is merely later is not lost.
     pub fn has_lost(&self, reliance: Reliance) -> bool {
         reliance.is_ruled_out_by(Succession::binding(&self.successions))
+    }
+
+    /// A calendar that is safe for telling the time of a timestamp, though the `logged` one may lack the leads of
+    /// these primaries. None is logged before cluster version 9.
+    pub fn cautious_calendar(&self, logged: Option<Calendar>, window: Duration) -> Calendar {
+        Calendar::allowing_for(logged, &self.successions, window)
     }
 
     /// A moment up to which it has the same commits as the history in which a shard `met` these primaries. It

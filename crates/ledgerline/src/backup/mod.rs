@@ -10,9 +10,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use backup::{
-    Contents, Encrypted, Job, Manifest, Progress, Repository, SecretKey, parse_moment, shown,
+    Contents, Encrypted, Job, Manifest, Moment, Progress, Repository, SecretKey, parse_moment,
+    shown,
 };
-use base::{Host, Timestamp};
+use base::Host;
 use bytesize::ByteSize;
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 
@@ -119,11 +120,12 @@ pub fn back_up(args: BackupArgs) -> anyhow::Result<()> {
         let manifest = with_job(target, place, async |job| job.release().await)?;
         say(format_args!(
             "released the backup, which ends at {}",
-            shown(manifest.through)
+            shown(manifest.time_of(manifest.through))
         ))
     } else {
         let manifest = with_job(target, place.or_new(), async |job| job.back_up().await)?;
-        let (size, moment) = (ByteSize(manifest.size_bytes), shown(manifest.snapshot));
+        let size = ByteSize(manifest.size_bytes);
+        let moment = shown(manifest.time_of(manifest.snapshot));
         say(format_args!(
             "backed up the cluster as of {moment}: it takes {size}"
         ))
@@ -162,8 +164,8 @@ fn check(place: Place) -> anyhow::Result<()> {
             ByteSize(size_bytes),
             HumanCount(rows),
             HumanCount(changes),
-            shown(snapshot),
-            shown(through),
+            shown(manifest.time_of(snapshot)),
+            shown(manifest.time_of(through)),
         ))
     })??)
 }
@@ -178,17 +180,18 @@ pub struct RestoreArgs {
     /// A time with its zone, such as '2027-01-04 13:30:00+00', or a number from ledgerline.now()
     /// [default: the last moment that the backup covers]
     #[arg(long, value_name = "TIME", value_parser = parse_moment)]
-    as_of: Option<Timestamp>,
+    as_of: Option<Moment>,
     #[command(flatten)]
     encryption: Encryption,
 }
 
 pub fn restore(args: RestoreArgs) -> anyhow::Result<()> {
     let (place, as_of) = (Place::existing(args.from, &args.encryption)?, args.as_of);
-    let moment = with_job(args.target, place, async move |job| {
-        Ok(job.restore(as_of).await?.moment)
+    let time = with_job(args.target, place, async move |job| {
+        let restored = job.restore(as_of).await?;
+        Ok(restored.manifest.time_of(restored.moment))
     })?;
-    say(format_args!("restored the cluster as of {}", shown(moment)))
+    say(format_args!("restored the cluster as of {}", shown(time)))
 }
 
 /// The place is touched only once the cluster has been reached.
@@ -240,13 +243,13 @@ fn progress_bar() -> impl Fn(Progress) {
                     time.as_secs()
                 ));
             }
-            Progress::CatchingUp(moment) | Progress::Following(moment) => {
-                if progress == Progress::Following(moment) && !is_following.replace(true) {
+            Progress::CatchingUp(_, time) | Progress::Following(_, time) => {
+                if matches!(progress, Progress::Following(..)) && !is_following.replace(true) {
                     let _only_a_courtesy =
-                        bar.suspend(|| say(format_args!("following, from {}", shown(moment))));
+                        bar.suspend(|| say(format_args!("following, from {}", shown(time))));
                 }
                 bar.set_style(style("The backup reaches {msg}"));
-                return bar.set_message(shown(moment));
+                return bar.set_message(shown(time));
             }
         };
         bar.set_length(total);

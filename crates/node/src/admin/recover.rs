@@ -15,6 +15,7 @@
 //! Each round acts on a fresh survey, so the command may be interrupted and run again.
 //! A round has three parts: `diagnosis` reads the survey, `plan` decides, and `execution` acts.
 
+mod calendar;
 mod diagnosis;
 mod error;
 mod execution;

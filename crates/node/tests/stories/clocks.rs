@@ -114,3 +114,77 @@ fn clocks_that_are_set_forward_while_the_oracles_restart_age_no_snapshot() {
         assert_eq!(integers(&mut cluster.connect().await, &read).await, [20]);
     });
 }
+
+/// Crashes the primary oracle again and again, and returns by how many milliseconds timestamps are then ahead.
+async fn fail_over_repeatedly(cluster: &Cluster<'_>) -> i64 {
+    for _ in 0..5 {
+        let primary = cluster.healthy().await.oracle.leader.unwrap();
+        cluster.crash(&[&primary]);
+        cluster.start(&[&primary]);
+        add_to_every_row(cluster).await;
+    }
+    let lead = "SELECT (ledgerline.now() / 1e6 - 1000 * extract(epoch FROM now()))::bigint";
+    integers::<1>(&mut cluster.connect().await, lead).await[0]
+}
+
+#[test]
+fn a_read_as_of_a_time_has_just_the_earlier_commits_though_the_oracle_has_failed_over() {
+    const PAUSE: Duration = Duration::from_millis(20);
+    tell_catching(&["log-no-lead-at-a-succession"], async |cluster| {
+        fill(cluster).await;
+        assert!(fail_over_repeatedly(cluster).await > 1000);
+        let mut connection = cluster.connect().await;
+        let expected = integers::<2>(&mut connection, COUNT).await;
+        cluster.sim.sleep(PAUSE).await;
+        let time = types::time::Timestamp::from_unix(cluster.sim.host().wall_clock());
+        cluster.sim.sleep(PAUSE).await;
+        connection.query("UPDATE t SET n = n + 1").await.unwrap();
+
+        let time = types::Value::TimestampTz(time);
+        let import = format!("BEGIN; SET TRANSACTION SNAPSHOT '{time}'");
+        connection.query(&import).await.unwrap();
+        assert_eq!(integers(&mut connection, COUNT).await, expected);
+    });
+}
+
+/// The cluster is at version 8, which logs no leads, and two of its oracles are lost.
+#[test]
+fn recover_is_told_no_time_that_is_too_late_though_no_lead_was_logged() {
+    tell(async |cluster| {
+        for name in everyone() {
+            let mut config = cluster.config(name);
+            config.settings.placement.versions.newest = base::ClusterVersion::V8;
+            drop(cluster.launch(name, config));
+        }
+        cluster.init().await.unwrap();
+        let create = "CREATE TABLE t AS SELECT 1 AS n";
+        cluster.connect().await.query(create).await.unwrap();
+        assert!(fail_over_repeatedly(cluster).await > 1000);
+        let [moment] = integers(&mut cluster.connect().await, "SELECT ledgerline.now()").await;
+        let issued_by = cluster.sim.host().wall_clock();
+        cluster.crash(&ORACLES[..2]);
+
+        let calendar = cluster.admin().cautious_calendar().await;
+        let told = Duration::from_nanos(calendar.time_of(base::Timestamp(moment as u64)).0);
+        let right = issued_by - Duration::from_secs(10)..issued_by - Duration::from_millis(500);
+        assert!(right.contains(&told), "{told:?}, against {issued_by:?}");
+    });
+}
+
+#[test]
+fn the_time_of_a_timestamp_is_told_after_a_recovery_has_put_timestamps_a_minute_ahead() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        cluster.crash(&ORACLES[..2]);
+        cluster.admin().go_back(|_| true).await.unwrap();
+        let mut connection = cluster.connect().await;
+        let asked = cluster.sim.host().wall_clock();
+        let [moment] = integers(&mut connection, "SELECT ledgerline.now()").await;
+        let issued_by = cluster.sim.host().wall_clock();
+        assert!(Duration::from_nanos(moment as u64) > issued_by + Duration::from_secs(30));
+
+        let calendar = cluster.admin().cautious_calendar().await;
+        let told = Duration::from_nanos(calendar.time_of(base::Timestamp(moment as u64)).0);
+        assert!((asked..=issued_by).contains(&told), "{told:?}, {asked:?}");
+    });
+}

@@ -71,6 +71,7 @@ pub enum Method {
 
     // From an operator to the primary oracle.
     LeapCatalog = 41,
+    Overtake = 222,
 
     // From a shard to its child.
     Muster = 42,
@@ -117,6 +118,7 @@ pub enum Method {
     ReadCarried = 114,
     VoidTickets = 247,
     LeapPast = 117,
+    Calendar = 221,
 
     // What a forced recovery has decided: asked by nodes, and told by an operator.
     Incarnation = 54,
@@ -220,6 +222,7 @@ impl Method {
                 | Self::SetRegions
                 | Self::Recover
                 | Self::LeapCatalog
+                | Self::Overtake
                 | Self::Reincarnate
                 | Self::Discards
                 | Self::SetAside

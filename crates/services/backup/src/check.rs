@@ -44,6 +44,7 @@ pub async fn check(
     let (from, through) = (manifest.snapshot, manifest.through);
     let moment = moment.unwrap_or(through);
     if !(from..=through).contains(&moment) {
+        let (from, through) = (manifest.time_of(from), manifest.time_of(through));
         return Err(Error::NotCovered { from, through });
     }
     let mut reading = Reading::default();
@@ -55,7 +56,10 @@ pub async fn check(
         it, moment
     )));
     while reading.through < moment
-        && let Some(digest) = digests.try_next().await.map_err(|it| reading.explain(it))?
+        && let Some(digest) = digests
+            .try_next()
+            .await
+            .map_err(|it| reading.explain(it, &manifest))?
     {
         reading.take(digest, moment);
         report(Progress::Checking {
@@ -105,11 +109,12 @@ struct Reading {
 }
 
 impl Reading {
-    fn explain(&self, error: Error) -> Error {
+    fn explain(&self, error: Error, manifest: &Manifest) -> Error {
         match error {
             Error::Damaged { .. } if self.through > Timestamp::ZERO => Error::DamagedLater {
                 damaged: error.into(),
                 through: self.through,
+                time: manifest.time_of(self.through),
             },
             other => other,
         }

@@ -2,7 +2,7 @@
 
 use base::Timestamp;
 use changes::StreamError;
-use coordinator::{Interruption, TxnError};
+use coordinator::{Interruption, TimeOfDay, TxnError};
 use types::SqlError;
 
 use crate::{Damage, shown};
@@ -15,10 +15,12 @@ pub enum Error {
     NoBackup,
     #[error("the backup is damaged: its file {file} {damage}")]
     Damaged { file: String, damage: Damage },
-    #[error("{damaged}\nhint: --as-of can still restore any moment up to '{}'", shown(*.through))]
+    #[error("{damaged}\nhint: --as-of can still restore any moment up to '{}'", shown(*.time))]
     DamagedLater {
         damaged: Box<Self>,
         through: Timestamp,
+        /// The time of day at `through`.
+        time: TimeOfDay,
     },
     #[error("the backup was made by a later release\nhint: use that release, for the cluster too")]
     LaterRelease,
@@ -69,7 +71,12 @@ pub enum Error {
     )]
     Recovered,
     #[error("the backup covers only {} to {}", shown(*.from), shown(*.through))]
-    NotCovered { from: Timestamp, through: Timestamp },
+    NotCovered { from: TimeOfDay, through: TimeOfDay },
+    #[error(
+        "the backup's timestamps are ahead of this cluster's, so new transactions' ids would be below the restored ones\n\
+         hint: see that this cluster's clocks are right and that its upgrade is finalized, and then run this again"
+    )]
+    TimestampsBehind,
     #[error(
         "the cluster is not fresh: something has been created or altered in it\n\
          hint: found a new cluster, and keep applications away from it until the restore has ended"

@@ -179,8 +179,8 @@ impl Follower<'_> {
         }
         self.stopgap.take_if(|_| held <= through);
         (self.job.report)(match self.stopgap {
-            Some(_) => Progress::CatchingUp(through),
-            None => Progress::Following(through),
+            Some(_) => Progress::CatchingUp(through, self.manifest.time_of(through)),
+            None => Progress::Following(through, self.manifest.time_of(through)),
         });
         Ok(())
     }
@@ -255,6 +255,8 @@ impl Follower<'_> {
             ..
         } = self;
         let written = manifest.clone();
+        let calendar = job.calendar_since(manifest.through).await?;
+        manifest.calendar.merge(calendar);
         manifest.changes.pop_if(|it| it.name == writer.run().name);
         manifest.changes.push(writer.run());
         manifest.size_bytes += writer.take_written_bytes();

@@ -5,13 +5,15 @@
 //! key                   only in an encrypted backup: see `encryption`
 //! RUN/NUMBER            a chunk. The first run is the snapshot, and each later one is a follower's life
 //!
-//! a file                magic | format | payload | checksum of all that, and of the file's name
-//! a chunk's payload     length | LZ4 of (seal, if any | entry | entry | ...)
+//! the manifest's payload   manifest | calendar, unless that is empty
+//! a file                   magic | format | payload | checksum of all that, and of the file's name
+//! a chunk's payload        length | LZ4 of (seal, if any | entry | entry | ...)
 //! ```
 
 use base::codec::{self, Malformed, Raw};
 use base::{ClusterId, ClusterVersion, Key, Timestamp};
 use bytes::Bytes;
+use coordinator::Calendar;
 use serde::{Deserialize, Serialize};
 use types::sequence::Position;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
@@ -62,6 +64,9 @@ pub struct Manifest {
     /// Its name is also the backup's.
     pub(crate) rows: Run,
     pub(crate) changes: Vec<Run>,
+    /// Tells the times of the moments that it covers. It is empty before cluster version 9.
+    #[serde(skip)]
+    pub(crate) calendar: Calendar,
 }
 
 /// The chunks that one process has written. No two processes write to one file.
@@ -84,11 +89,20 @@ impl Run {
 
 impl Manifest {
     pub(crate) fn encode(&self) -> Bytes {
-        wrap(MANIFEST, &codec::encode(self))
+        let mut payload = codec::encode(self);
+        if !self.calendar.is_empty() {
+            codec::encode_into(&self.calendar, &mut payload);
+        }
+        wrap(MANIFEST, &payload)
     }
 
     pub(crate) fn decode(file: &[u8]) -> Result<Self, Damage> {
-        Ok(codec::decode(unwrap(MANIFEST, file)?)?)
+        let mut payload = unwrap(MANIFEST, file)?;
+        let mut manifest: Self = codec::take(&mut payload)?;
+        if !payload.is_empty() {
+            manifest.calendar = codec::decode(payload)?;
+        }
+        Ok(manifest)
     }
 
     pub(crate) fn runs(&self) -> impl Iterator<Item = Run> {

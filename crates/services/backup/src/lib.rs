@@ -19,7 +19,7 @@
 //! - The manifest is replaced only by a process that has seen its latest contents.
 //! - No recovery has discarded or lost a commit between two moments that one manifest covers.
 //! - A restore reads all that it needs before it writes anything.
-//! - A restore's rows become visible in one commit, or never.
+//! - A restore's rows become visible in one commit, or never. That commit is later than all that the backup covers.
 //!
 //! This crate knows nothing of real files, of S3 or of terminals.
 
@@ -41,13 +41,14 @@ mod writer;
 use std::time::Duration;
 
 use base::Timestamp;
+use coordinator::TimeOfDay;
 use node::Access;
 
 pub use self::check::{Contents, check};
 pub use self::encryption::{Encrypted, SecretKey, rekey};
 pub use self::error::Error;
 pub use self::format::{Damage, MANIFEST, Manifest};
-pub use self::moment::{parse_moment, shown};
+pub use self::moment::{Moment, parse_moment, shown};
 pub use self::repository::{InMemory, Repository, read_manifest};
 
 #[derive(Clone, Debug)]
@@ -82,10 +83,10 @@ pub enum Progress {
     Checking { done: u64, total: u64 },
     /// In chunks.
     Restoring { done: u64, total: u64 },
-    /// Every commit up to this is safe in the repository.
-    CatchingUp(Timestamp),
+    /// Every commit up to this timestamp, which was reached at this time, is safe in the repository.
+    CatchingUp(Timestamp, TimeOfDay),
     /// The same, and the cluster keeps all later ones even if this process ends.
-    Following(Timestamp),
+    Following(Timestamp, TimeOfDay),
     /// A backup that does not follow waits until a restore into the cluster has ended.
     AwaitingRestore,
     /// A following backup has got no further for this long.

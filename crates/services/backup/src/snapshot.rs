@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use base::{Key, Timestamp};
-use coordinator::Transaction;
+use coordinator::{Calendar, Transaction};
 use engine::Image;
 
 use crate::export::{Sink, Tables};
@@ -74,7 +74,13 @@ impl Job<'_> {
             size_bytes: writer.take_written_bytes(),
             rows: writer.run(),
             changes: Vec::new(),
+            calendar: self.calendar_since(through).await?,
         })
+    }
+
+    pub(crate) async fn calendar_since(&self, first: Timestamp) -> Result<Calendar, Error> {
+        self.insist(async || Ok(self.cluster.coordinator.calendar(first).await?))
+            .await
     }
 
     pub(crate) async fn publish_snapshot(

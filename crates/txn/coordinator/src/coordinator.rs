@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use base::{Generation, HashMap, Host, ShardId, SharedCell, SlotRange, Timestamp, TxnId};
+use base::{
+    ClusterVersion, Generation, HashMap, Host, ShardId, SharedCell, SlotRange, Timestamp, TxnId,
+};
 use futures_util::future::LocalBoxFuture;
-use oracle::{CatalogEpoch, Stamp, Unavailable};
+use oracle::{Calendar, CatalogEpoch, Stamp, Unavailable};
 use protocol::{BulkLane, KEEP_ALIVE_EVERY, KeepAlive, Router, ToShard};
 
 use crate::acks::Acks;
@@ -111,6 +113,23 @@ impl Coordinator {
 
     pub async fn now(&self) -> Result<Timestamp, TxnError> {
         Ok(self.0.oracle.now().await?.timestamp)
+    }
+
+    /// Tells the times of the timestamps from `first` up to the present. It is empty before cluster version 9.
+    pub async fn calendar(&self, first: Timestamp) -> Result<Calendar, TxnError> {
+        match self.0.router.cluster_version() >= ClusterVersion::V9 {
+            true => Ok(self.0.oracle.calendar(first).await?),
+            false => Ok(Calendar::default()),
+        }
+    }
+
+    /// Whether timestamps are above `moment`, once they have been asked to go there. Before cluster version 9
+    /// they cannot be asked, and get there only as time goes by.
+    pub async fn overtake(&self, moment: Timestamp) -> Result<bool, TxnError> {
+        if self.now().await? <= moment && self.0.router.cluster_version() >= ClusterVersion::V9 {
+            self.0.oracle.overtake(moment).await?;
+        }
+        Ok(self.now().await? > moment)
     }
 }
 

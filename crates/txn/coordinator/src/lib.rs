@@ -98,7 +98,7 @@ pub use fence::LockingReads;
 pub use found::Found;
 pub use load::Lot;
 pub use local_locks::{Attend, Attendance, Inquiry, LocalLocks, Users, serve_lock_directory};
-pub use oracle::{CatalogEpoch, Stamp};
+pub use oracle::{Calendar, CatalogEpoch, Stamp, TimeOfDay};
 pub use predecessor::Predecessor;
 pub use protocol::Jump;
 pub use protocol::gc::table_tombstone;

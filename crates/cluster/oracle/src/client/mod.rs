@@ -18,6 +18,7 @@ use std::time::Duration;
 
 use base::{Address, Generation, Host, SharedCell, Timestamp};
 use futures_lite::future::or;
+use futures_util::future::join_all;
 use multiraft::Position;
 use rpc::{CallError, Link, Links};
 
@@ -31,10 +32,10 @@ pub use self::spares::SPARE_LIFE;
 use self::spares::{Spares, Wanted};
 use crate::lineage::{LatestTerm, PrimaryId, TermId};
 use crate::protocol::{
-    Ask, ChangeCatalog, Grant, LeapCatalog, LeapPast, Refusal, Reply, Second, Share, Timestamps,
-    UnconfirmedTimestamps,
+    Ask, AskCalendar, ChangeCatalog, Grant, LeapCatalog, LeapPast, Overtake, Refusal, Reply,
+    Second, Share, Timestamps, UnconfirmedTimestamps,
 };
-use crate::{CatalogEpoch, Stamp};
+use crate::{Calendar, CatalogEpoch, Stamp};
 
 const MAX_TIMESTAMPS_IN_A_BATCH: u32 = u16::MAX as u32;
 /// How long one oracle has to answer before the next is tried.
@@ -209,6 +210,30 @@ impl Client {
     pub async fn leap_past(&self, target: Timestamp) -> bool {
         let ask = async |primary: &Link| primary.call(&LeapPast(target), CALL_TIMEOUT).await;
         matches!(self.0.ask_primary(ask).await, Ok((true, _)))
+    }
+
+    /// Asks that timestamps go on above `target`, however far ahead that is. Only [`Client::now`] proves that
+    /// they have. From cluster version 9.
+    pub async fn overtake(&self, target: Timestamp) -> Result<(), Unavailable> {
+        let ask = async |primary: &Link| primary.call(&Overtake(target), CALL_TIMEOUT).await;
+        self.0.ask_primary(ask).await.map(drop)
+    }
+
+    /// Tells the times of the timestamps from `first` up to the present. From cluster version 9.
+    pub async fn calendar(&self, first: Timestamp) -> Result<Calendar, Unavailable> {
+        // Any oracle would answer, but only the primary is sure to be up to date.
+        self.now().await?;
+        let primary = self.0.primary.borrow().clone();
+        (primary.call(&AskCalendar(first), CALL_TIMEOUT).await).or(Err(Unavailable))
+    }
+
+    /// The whole calendar, as far as the oracles that answer know it. It needs no primary. From cluster version 9.
+    pub async fn known_calendar(&self) -> Calendar {
+        let (oracles, mut known) = (self.links(), Calendar::default());
+        let ask = |oracle: &Link| oracle.call(&AskCalendar(Timestamp::ZERO), CALL_TIMEOUT);
+        let answers = join_all(oracles.iter().map(ask)).await;
+        (answers.into_iter().flatten()).for_each(|answer| known.merge(answer));
+        known
     }
 
     /// Whether this node has heard that `generation` is over. Its oracles may have been given up, and

@@ -9,7 +9,9 @@ use futures_util::future::try_join_all;
 use multiraft::{Deposed, Leadership, Member, Replicas};
 use rpc::Links;
 
+use super::lead_log::LeadLog;
 use crate::format::{Command, Limits};
+use crate::machine::Applied;
 use crate::pace::Pace;
 use crate::protocol::WallClock;
 use crate::{CatalogEpoch, Stamp, Succession};
@@ -18,12 +20,16 @@ use crate::{CatalogEpoch, Stamp, Succession};
 const CLOCK_TIMEOUT: Duration = Duration::from_millis(200);
 /// An idle primary logs a ceiling this often, which is well within what a successor makes up for.
 const IDLE_RESERVATION: Duration = Duration::from_secs(20 * 60);
+/// Timestamps are shown as `bigint`, so no restore may take them near its end. This is in the year 2116.
+const LAST_TO_OVERTAKE: Timestamp = Timestamp(1 << 62);
 
 pub struct Issuer {
     host: Host,
     leadership: Leadership,
+    applied: Rc<Applied>,
     window: Duration,
     pace: RefCell<Pace>,
+    leads: RefCell<LeadLog>,
     is_pace_set: Cell<bool>,
     pace_set: Signal,
     /// Every timestamp issued so far, by any primary, is at or below this.
@@ -37,14 +43,23 @@ pub struct Issuer {
 }
 
 impl Issuer {
-    pub fn new(host: &Host, leadership: Leadership, mut limits: Limits, window: Duration) -> Self {
+    pub fn new(
+        host: &Host,
+        leadership: Leadership,
+        mut limits: Limits,
+        applied: Rc<Applied>,
+    ) -> Self {
         if base::planted!("oracle-forgets-ceiling") {
             limits.ceiling = Timestamp::ZERO;
         }
         let pace = Pace::resume(limits.ceiling, host.now(), host.wall_clock());
+        let window = applied.settings().window;
+        let last_lead = applied.calendar().lead_before(limits.ceiling);
         Self {
             host: host.clone(),
             leadership,
+            applied,
+            leads: LeadLog::after(last_lead, limits.ceiling, window).into(),
             window,
             is_pace_set: Cell::new(!pace.is_far_behind(host.wall_clock())),
             pace_set: Signal::default(),
@@ -102,7 +117,23 @@ impl Issuer {
     /// Half a window is less than a change of primary may skip, which every user of timestamps allows for.
     pub async fn leap_past(self: Rc<Self>, target: Timestamp) -> Result<bool, Deposed> {
         self.issue(1).await?;
-        Ok(self.pace.borrow_mut().leap_to(target, self.window / 2))
+        let length = self.pace.borrow().distance_to(target);
+        let has_leapt = self.pace.borrow_mut().leap_to(target, self.window / 2);
+        if has_leapt {
+            self.leads.borrow_mut().note_leap(length);
+        }
+        Ok(has_leapt)
+    }
+
+    /// Has timestamps go on above `target`, however far ahead that is, and logs a ceiling that binds successors too.
+    pub async fn overtake(self: Rc<Self>, target: Timestamp) -> Result<(), Deposed> {
+        self.issue(1).await?;
+        if target <= LAST_TO_OVERTAKE {
+            let length = self.pace.borrow().distance_to(target);
+            self.pace.borrow_mut().overtake(target);
+            self.leads.borrow_mut().note_leap(length);
+        }
+        self.issue(1).await.map(drop)
     }
 
     pub async fn change_catalog(self: Rc<Self>) -> Result<Stamp, Deposed> {
@@ -148,14 +179,28 @@ impl Issuer {
     /// Must come before anything is issued.
     pub fn log_succession(&self) {
         let (now, wall_clock) = (self.host.now(), self.host.wall_clock());
+        let resumed = self.pace.borrow_mut().read(now, wall_clock);
         let command = Command::Succeed(Succession {
             term: self.leadership.term(),
             // It has applied an entry of its own term.
             inherited: self.leadership.applied().index.saturating_sub(1),
             ceiling: self.issued.get(),
-            resumed: self.pace.borrow_mut().read(now, wall_clock),
+            resumed,
         });
         drop(self.leadership.propose(codec::encode(&command)));
+        self.log_lead_if_due(resumed, wall_clock);
+    }
+
+    /// Must come before anything is issued from `time`, so that a log which has a decision has its lead.
+    fn log_lead_if_due(&self, time: Timestamp, wall_clock: Duration) {
+        let due = self.leads.borrow().due(time, wall_clock);
+        if let Some(lead) = due.filter(|_| self.applied.may_log_leads()) {
+            self.leads.borrow_mut().note_logged(lead);
+            drop(
+                self.leadership
+                    .propose(codec::encode(&Command::Ahead(lead))),
+            );
+        }
     }
 
     /// Gives back what is left of the window, so that the successor's timestamps do not jump.
@@ -171,6 +216,7 @@ impl Issuer {
         }
         let (now, wall_clock) = (self.host.now(), self.host.wall_clock());
         let time = self.pace.borrow_mut().read(now, wall_clock);
+        self.log_lead_if_due(time, wall_clock);
         let attempt = || {
             if !self.leadership.is_current() {
                 return Some(Err(Deposed));

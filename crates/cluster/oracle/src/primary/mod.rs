@@ -5,6 +5,7 @@ mod carrier;
 mod congestion;
 mod decider;
 mod issuer;
+mod lead_log;
 mod tail;
 
 use std::rc::Rc;

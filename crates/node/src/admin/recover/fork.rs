@@ -10,14 +10,12 @@
 use base::{GroupId, Timestamp};
 use futures_util::future::try_join_all;
 use multiraft::{Position, TERMS_LEAPT};
-use oracle::Timeline;
 use placement::messages::TIMEOUT;
 use placement::{ClusterMap, Finding, Incarnation, Prognosis, Report, Role, Survey};
-use shard::History;
 
 use super::diagnosis::Scene;
 use super::fence::Fence;
-use crate::histories::AskHistories;
+use crate::histories::{AskHistories, Histories};
 use crate::positions::{AskFork, ORACLES_ARE_BEHIND};
 
 /// The data nodes that refuse to start, since they have another history.
@@ -56,14 +54,7 @@ pub(super) async fn compare<'a>(scene: &Scene<'a>, fence: &Fence) -> Option<Dive
     let ask =
         |node: &&Report| (fence.links.to(&node.profile.address)).call(&AskHistories, TIMEOUT * 60);
     let answers = try_join_all(nodes.iter().map(ask)).await.ok()?;
-    let window = answers.iter().map(|it| it.window).max().unwrap_or_default();
-    let timelines = answers.iter().flat_map(|it| {
-        it.shards
-            .iter()
-            .map(History::timeline)
-            .chain(it.timelines.clone())
-    });
-    let latest = Timeline::latest(timelines.collect());
+    let (latest, window) = Histories::latest_in(&answers);
     let forks = Vec::from_iter(nodes.into_iter().zip(&answers).filter_map(|(node, own)| {
         let forks = own
             .shards

@@ -1,7 +1,8 @@
 //! Fills a fresh cluster from a backup.
 //!
 //! 1. The backup is [checked](crate::check), which also gives the catalog of the moment that is wanted.
-//! 2. The cluster is [claimed](claim).
+//! 2. The cluster is [claimed](claim), and its timestamps are moved past the backup's. Transactions' ids are
+//!    timestamps, and the restored rows may hold some.
 //! 3. The rows of that catalog's tables are written in many ordinary transactions: first the snapshot's, and
 //!    then the changes. No definition names their storage yet, so no client can reach them.
 //! 4. One transaction writes the catalog.
@@ -25,7 +26,7 @@ use placement::Room;
 use self::claim::Claim;
 use crate::format::{Chunk, Entry};
 use crate::repository::read_chunks;
-use crate::{Contents, Error, Job, Manifest, Progress, check, read_manifest};
+use crate::{Contents, Error, Job, Manifest, Moment, Progress, check, read_manifest};
 
 /// Well below what one transaction may write to.
 const MAX_TABLES_IN_A_BATCH: usize = 64;
@@ -40,13 +41,19 @@ type Changes = Vec<(Key, Change)>;
 
 impl Job<'_> {
     /// Makes the cluster hold what the backup's did at `moment`, or else at the last moment that is covered.
-    pub async fn restore(&self, moment: Option<Timestamp>) -> Result<Contents, Error> {
-        self.await_coverage(moment.unwrap_or_default()).await?;
+    pub async fn restore(&self, moment: Option<Moment>) -> Result<Contents, Error> {
+        let moment = match moment {
+            Some(moment) => Some(self.await_coverage(moment).await?.timestamp_of(moment)),
+            None => None,
+        };
         let contents = check(&self.cluster.host, self.repository, moment, self.report).await?;
         if contents.manifest.cluster_version > self.cluster.map().cluster_version() {
             return Err(Error::LaterRelease);
         }
         let claim = Claim::stake(self, &contents).await?;
+        if !base::planted!("restore-below-the-backups-timestamps") {
+            self.overtake(contents.manifest.through).await?;
+        }
         if base::planted!("restore-the-catalog-first") {
             let mut txn = self.cluster.coordinator.begin().await?;
             contents
@@ -60,6 +67,20 @@ impl Job<'_> {
             .await?;
         claim.finish(&contents.image).await?;
         Ok(contents)
+    }
+
+    /// Returns once the cluster's timestamps are above `moment`.
+    async fn overtake(&self, moment: Timestamp) -> Result<(), Error> {
+        let Self { cluster, .. } = self;
+        let deadline = cluster.host.now() + self.settings.timeout;
+        let ask = async || Ok(cluster.coordinator.overtake(moment).await?);
+        while !self.insist(ask).await? {
+            if cluster.host.now() > deadline {
+                return Err(Error::TimestampsBehind);
+            }
+            cluster.host.sleep(crate::RETRY_PAUSE).await;
+        }
+        Ok(())
     }
 
     /// Gives `work` up at the point at which a client's `INSERT` would be refused.
@@ -81,17 +102,17 @@ impl Job<'_> {
     }
 
     /// A moment that has only just passed may be on its way from a follower.
-    async fn await_coverage(&self, moment: Timestamp) -> Result<(), Error> {
+    async fn await_coverage(&self, moment: Moment) -> Result<Manifest, Error> {
         let (host, deadline) = (&self.cluster.host, self.cluster.host.now() + MAX_LAG);
-        let is_close_behind = |it: Manifest| it.through < moment && moment < it.through + MAX_LAG;
-        while read_manifest(self.repository)
-            .await?
-            .is_some_and(is_close_behind)
-            && host.now() < deadline
-        {
+        loop {
+            let manifest = (read_manifest(self.repository).await?).ok_or(Error::NoBackup)?;
+            let (wanted, through) = (manifest.timestamp_of(moment), manifest.through);
+            let is_close_behind = through < wanted && wanted < through + MAX_LAG;
+            if !is_close_behind || host.now() >= deadline {
+                return Ok(manifest);
+            }
             host.sleep(self.settings.round).await;
         }
-        Ok(())
     }
 
     async fn write_rows(&self, claim: &Claim<'_>, contents: &Contents) -> Result<(), Error> {

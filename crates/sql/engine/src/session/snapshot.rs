@@ -5,7 +5,7 @@
 
 use base::{Generation, Timestamp};
 use catalog_store::Catalogs;
-use coordinator::{Arrival, Interruption, Isolation, Transaction, TxnError};
+use coordinator::{Arrival, Calendar, Interruption, Isolation, TimeOfDay, Transaction, TxnError};
 use jiff::SignedDuration;
 use parser::ast::{Access, IsolationLevel};
 use types::{SqlError, SqlState};
@@ -146,7 +146,14 @@ impl Session {
         self.speculation_state.turn_ordinary()?;
         let transaction = self.engine.begin().await?;
         let now = transaction.snapshot();
-        let snapshot = moment(name, now).ok_or_else(|| {
+        let snapshot = match name.parse() {
+            Ok(timestamp) => Some(Timestamp(timestamp)),
+            Err(_) => {
+                let calendar = self.engine.coordinator().calendar(Timestamp::ZERO).await?;
+                moment_named(name, now, &calendar)
+            }
+        };
+        let snapshot = snapshot.ok_or_else(|| {
             invalid(name).with_hint(
                 "Give what pg_export_snapshot() returned, a time such as \
                  '2031-05-17 09:30:00+00', or one such as '2 minutes ago'.",
@@ -232,15 +239,15 @@ impl SessionState {
     }
 }
 
-fn moment(name: &str, now: Timestamp) -> Option<Timestamp> {
-    if let Ok(timestamp) = name.parse() {
-        return Some(Timestamp(timestamp));
-    }
+/// The timestamp at a time that is written with its zone, or as a time ago.
+fn moment_named(name: &str, now: Timestamp, calendar: &Calendar) -> Option<Timestamp> {
     let nanoseconds = match name.parse::<jiff::Timestamp>() {
         Ok(time) => time.as_nanosecond(),
-        Err(_) => i128::from(now.0) + name.parse::<SignedDuration>().ok()?.as_nanos(),
+        Err(_) => {
+            i128::from(calendar.time_of(now).0) + name.parse::<SignedDuration>().ok()?.as_nanos()
+        }
     };
-    Some(Timestamp(nanoseconds.clamp(0, u64::MAX.into()) as u64))
+    Some(calendar.moment_at(TimeOfDay::nearest(nanoseconds)))
 }
 
 fn invalid(name: &str) -> SqlError {
@@ -255,9 +262,10 @@ mod tests {
     const SECOND: u64 = 1_000_000_000;
 
     #[test]
-    fn a_moment_is_a_timestamp_a_time_with_its_zone_or_a_time_ago() {
-        let at = |name| moment(name, Timestamp(1000 * SECOND)).map(|it| it.0);
-        assert_eq!(at("77"), Some(77));
+    fn a_moment_is_named_by_a_time_with_its_zone_or_a_time_ago() {
+        let at = |name| {
+            moment_named(name, Timestamp(1000 * SECOND), &Calendar::default()).map(|it| it.0)
+        };
         assert_eq!(
             at("1970-01-01 00:01:00.5+00"),
             Some(60 * SECOND + SECOND / 2)

@@ -31,7 +31,7 @@ async fn follow(
 /// It is promised to be at most two seconds behind.
 async fn cover(sim: &Sim, operator: &Operator, moment: Timestamp) {
     let is_covered =
-        || matches!(*operator.progress.borrow(), Some(Progress::Following(it)) if it >= moment);
+        || matches!(*operator.progress.borrow(), Some(Progress::Following(it, _)) if it >= moment);
     sim.host()
         .timeout(2 * SECOND, sim.wait_until(is_covered))
         .await
@@ -181,7 +181,8 @@ fn an_index_that_was_being_built_is_not_restored_and_can_be_made_again() {
         with_cluster(async |sim, cluster, operator| {
             operator
                 .run(&repository, async move |job| {
-                    job.restore(Some(Timestamp(moment))).await
+                    job.restore(Some(backup::Moment::Timestamp(Timestamp(moment))))
+                        .await
                 })
                 .await
                 .unwrap();
@@ -250,7 +251,7 @@ fn a_follower_says_when_it_gets_no_further_and_goes_on_when_it_can() {
         sim.sleep(30 * SECOND).await;
         assert!(matches!(
             operator.progress.take(),
-            Some(Progress::Following(_))
+            Some(Progress::Following(..))
         ));
     });
 }

@@ -62,6 +62,7 @@ pub fn restored(
     moment: Option<base::Timestamp>,
     query: &str,
 ) -> Vec<Vec<i64>> {
+    let moment = moment.map(backup::Moment::Timestamp);
     with_cluster(async |_, cluster, operator| {
         operator
             .run(repository, async move |job| job.restore(moment).await)

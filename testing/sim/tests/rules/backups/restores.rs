@@ -198,3 +198,52 @@ fn a_restore_stops_at_the_disks_reserve_and_goes_on_once_there_is_room() {
         assert_eq!(sum.unwrap().integers(), [[5050]]);
     });
 }
+
+/// The clocks of the cluster that was backed up were a day ahead of the new cluster's.
+#[test]
+fn a_restored_cluster_gives_transaction_ids_above_those_in_its_rows() {
+    prove(&["restore-below-the-backups-timestamps"], |bug| {
+        let repository = with_cluster(async |_, cluster, operator| {
+            for oracle in cluster.oracles.iter() {
+                oracle.crash();
+                oracle.set_wall_clock_forward(24 * 60 * 60 * SECOND);
+            }
+            cluster.oracles.iter().for_each(|oracle| oracle.start());
+            cluster.caught_up().await;
+            client(cluster, "CREATE TABLE t AS SELECT txid_current() AS writer").await;
+            back_up(&operator).await
+        });
+        probe::plant(bug);
+        let older = "SELECT count(*) FROM t WHERE writer < txid_current()";
+        assert_eq!(restored(&repository, None, older), [[1]]);
+    });
+}
+
+/// Each crash of the primary oracle puts timestamps further ahead of the clocks.
+#[test]
+fn a_restore_as_of_a_time_has_what_was_committed_by_then_though_the_oracle_has_failed_over() {
+    let (repository, time) = with_cluster(async |_, cluster, operator| {
+        let mut session = client(cluster, "CREATE TABLE t (n int)").await;
+        for _ in 0..4 {
+            let primary = cluster.leader(base::GroupId::ORACLE).unwrap();
+            primary.crash();
+            primary.start();
+            session.execute("INSERT INTO t VALUES (1)").await.unwrap();
+            cluster.caught_up().await;
+        }
+        let before = cluster.host().wall_clock();
+        let repository = back_up(&operator).await;
+        let after = cluster.host().wall_clock();
+        let manifest = backup::read_manifest(&*repository).await.unwrap().unwrap();
+        let time = manifest.time_of(manifest.through);
+        assert!((before..after).contains(&std::time::Duration::from_nanos(time.0)));
+        assert!(manifest.through.0 > time.0 + 1_000_000_000);
+        (repository, backup::Moment::Time(time))
+    });
+    with_cluster(async |_, cluster, operator| {
+        let restore = async move |job: backup::Job<'_>| job.restore(Some(time)).await.map(drop);
+        operator.run(&repository, restore).await.unwrap();
+        let sum = client(cluster, "SELECT 1").await.execute(SUM).await;
+        assert_eq!(sum.unwrap().integers(), [[4]]);
+    });
+}

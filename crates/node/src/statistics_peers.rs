@@ -6,7 +6,7 @@ use base::NodeId;
 use futures_util::future::{LocalBoxFuture, join_all};
 use placement::{NodeInfo, Role};
 use rpc::Links;
-use stats::{AskTraffic, Findings, Peers, Threads, Topic};
+use stats::{AskOpenDraws, AskTraffic, Findings, Peers, Threads, Topic};
 
 /// A coordinator that takes longer is left out, and named.
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -34,12 +34,22 @@ impl Coordinators {
         let (map, own) = (self.placement.map(), self.own_node());
         let is_concerned = |node: &&NodeInfo| match topic {
             Topic::Session(pid) | Topic::Signal(pid, ..) => pid.may_be_at(node.id),
+            // This is asked at each poll of an outbox, which must not wait for a dead coordinator every time.
+            Topic::OpenDraws(_) => node.id == own || self.links.to(&node.address).may_answer(),
             _ => true,
         };
         let ask = async |node: &NodeInfo| {
-            let answer = match node.id == own {
-                true => Ok(self.threads.ask(topic).await),
-                false if matches!(topic, Topic::Load) => {
+            let answer = match topic {
+                _ if node.id == own => Ok(self.threads.ask(topic).await),
+                Topic::OpenDraws(snapshot) => {
+                    let link = self.links.to(&node.address);
+                    let answer = link.call(&AskOpenDraws(snapshot), TIMEOUT).await;
+                    answer.map(|earliest_draw| Findings {
+                        earliest_draw,
+                        ..Findings::default()
+                    })
+                }
+                Topic::Load => {
                     let answer = self
                         .links
                         .to(&node.address)
@@ -50,7 +60,7 @@ impl Coordinators {
                         findings
                     })
                 }
-                false => self.links.to(&node.address).call(&topic, TIMEOUT).await,
+                _ => self.links.to(&node.address).call(&topic, TIMEOUT).await,
             };
             let mut findings = answer.unwrap_or_else(|_| Findings {
                 silent: vec![node.name.clone()],

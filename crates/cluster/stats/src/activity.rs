@@ -4,12 +4,12 @@
 //! a call's time runs from the end of the one before, or from its batch's arrival. Calls are counted
 //! only once they can no longer be taken back, so that one which is run again unseen counts once.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
-use base::{Instant, TxnId};
+use base::{Instant, Timestamp, TxnId};
 
 use crate::reruns::Reruns;
 use crate::traffic::CONSOLE_MARK;
@@ -36,6 +36,8 @@ pub struct Activity {
     connected: (Instant, Duration),
     client: OnceCell<Client>,
     progress: RefCell<Progress>,
+    /// A timestamp from before it drew any numbers that may still be on their way to a shard.
+    pub(crate) open_draw: Cell<Option<Timestamp>>,
 }
 
 /// A session's connection.
@@ -109,6 +111,7 @@ impl Activity {
             database,
             connected: (now, recorder.host.wall_clock()),
             client: OnceCell::new(),
+            open_draw: Cell::default(),
             progress: RefCell::new(Progress {
                 state_changed: now,
                 ..Progress::default()
@@ -216,6 +219,24 @@ impl Activity {
         }
         if let Some(call) = progress.running() {
             call.outcome.get_or_insert(outcome);
+        }
+    }
+
+    /// It is about to draw from a sequence. `issued` is the latest timestamp that it knows to have been issued.
+    pub fn note_draw(&self, issued: Timestamp) {
+        let latest = &self.recorder.latest_timestamp;
+        latest.update(|latest| latest.max(issued));
+        self.open_draw.update(|open| open.or(Some(latest.get())));
+    }
+
+    /// Every row that has a number of its draws has reached its shard, and may have committed by `last_commit`.
+    pub fn close_draws(&self, last_commit: Option<Timestamp>) {
+        if let Some(start) = self.open_draw.take()
+            && let Some(commit) = last_commit.filter(|commit| *commit > start)
+        {
+            let recorder = &self.recorder;
+            recorder.committed_draws.borrow_mut().note(start, commit);
+            (recorder.latest_timestamp).update(|latest| latest.max(commit));
         }
     }
 

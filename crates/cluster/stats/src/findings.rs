@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use base::TxnId;
+use base::{Timestamp, TxnId};
 use rpc::{Message, Method, Request};
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,8 @@ pub enum Topic {
     ResetCounts(u32),
     /// The statements that have failed, each with the time of those calls as its `total`. From cluster version 8.
     FailedTimes,
+    /// What [`AskOpenDraws`](crate::AskOpenDraws) asks, which is sent in its place.
+    OpenDraws(Timestamp),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +59,9 @@ pub struct Findings {
     pub relations: BTreeMap<(u32, u32), RelationCounts>,
     /// The coordinators that did not answer, by name.
     pub silent: Vec<String>,
+    /// The answer to [`Topic::OpenDraws`].
+    #[serde(skip)]
+    pub earliest_draw: Option<Timestamp>,
 }
 
 /// One session. Its times are since 1970, by its coordinator's clock.
@@ -128,6 +133,7 @@ impl Findings {
             databases,
             relations,
             silent,
+            earliest_draw,
         } = other;
         self.load.add(load);
         self.sessions.extend(sessions);
@@ -141,5 +147,6 @@ impl Findings {
         add_each(&mut self.databases, databases);
         add_each(&mut self.relations, relations);
         self.silent.extend(silent);
+        self.earliest_draw = self.earliest_draw.into_iter().chain(earliest_draw).min();
     }
 }

@@ -8,7 +8,7 @@ use futures_util::future::{LocalBoxFuture, join_all};
 use rpc::Server;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::{AskTraffic, Findings, Recorder, Topic};
+use crate::{AskOpenDraws, AskTraffic, Findings, Recorder, Topic};
 
 const MAX_WAITING_QUESTIONS: usize = 16;
 
@@ -51,6 +51,11 @@ impl Threads {
         server.serve(move |topic: Topic| {
             let threads = threads.clone();
             async move { threads.ask(topic).await }
+        });
+        let threads = self.clone();
+        server.serve(move |AskOpenDraws(snapshot)| {
+            let threads = threads.clone();
+            async move { threads.ask(Topic::OpenDraws(snapshot)).await.earliest_draw }
         });
         let threads = self.clone();
         server.serve(move |_: AskTraffic| {

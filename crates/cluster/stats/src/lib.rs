@@ -26,6 +26,7 @@ mod recorder;
 mod reruns;
 mod statement;
 mod traffic;
+mod writers;
 
 pub use activity::{Activity, Client, Ending, Outcome, SlowLog};
 pub use counts::{DatabaseCounts, Load, RelationCounts, StatementCounts};
@@ -36,3 +37,4 @@ pub use pid::Pid;
 pub use recorder::Recorder;
 pub use statement::{Footprint, Scope, Statement, StatementKey, WriteKind};
 pub use traffic::{AskTraffic, Traffic};
+pub use writers::{AskOpenDraws, CommittedWriters};

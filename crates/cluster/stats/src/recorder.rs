@@ -1,19 +1,19 @@
 //! One thread's counts, and its list of sessions.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::mem;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
-use base::{HashMap, Host, NodeId};
+use base::{HashMap, Host, NodeId, Timestamp};
 
 use crate::counts::add_each;
 use crate::gather::Peers;
 use crate::{
-    Activity, DatabaseCounts, Findings, Footprint, Load, Pid, RelationCounts, Scope, Statement,
-    StatementCounts, StatementKey, Topic,
+    Activity, CommittedWriters, DatabaseCounts, Findings, Footprint, Load, Pid, RelationCounts,
+    Scope, Statement, StatementCounts, StatementKey, Topic,
 };
 
 /// With this many, a thread forgets the half that have been called least since it last did so.
@@ -24,6 +24,10 @@ pub struct Recorder {
     peers: Box<dyn Peers>,
     pub(crate) sessions: RefCell<BTreeMap<Pid, Weak<Activity>>>,
     pub(crate) totals: RefCell<Totals>,
+    /// The latest timestamp that its sessions have told it of.
+    pub(crate) latest_timestamp: Cell<Timestamp>,
+    /// Its sessions' transactions that drew from a sequence, and have committed.
+    pub(crate) committed_draws: RefCell<CommittedWriters>,
 }
 
 #[derive(Default)]
@@ -52,6 +56,8 @@ impl Recorder {
             peers,
             sessions: RefCell::default(),
             totals: RefCell::default(),
+            latest_timestamp: Cell::default(),
+            committed_draws: RefCell::default(),
         }
     }
 
@@ -102,6 +108,11 @@ impl Recorder {
                 found.statements.extend(totals.statements.iter().map(shown));
             }
             Topic::FailedTimes => found.statements.extend(totals.failed_times()),
+            Topic::OpenDraws(snapshot) => {
+                let committed = self.committed_draws.borrow().earliest_start_after(snapshot);
+                let open = all().filter_map(|session| session.open_draw.get());
+                found.earliest_draw = open.chain(committed).min();
+            }
             Topic::Counts => {
                 totals.share_out();
                 (found.databases, found.relations) =

@@ -50,6 +50,7 @@ pub enum Method {
     Inherit = 31,
     Advance = 32,
     Holders = 33,
+    OpenWriters = 223,
 
     // Answered by every node's server itself.
     Relay = 34,
@@ -85,6 +86,7 @@ pub enum Method {
     Inspect = 66,
     ListWaits = 67,
     Traffic = 170,
+    OpenDraws = 224,
 
     // Between oracles.
     WallClock = 45,
@@ -179,6 +181,7 @@ impl Method {
             | Self::Inherit
             | Self::Advance
             | Self::Holders
+            | Self::OpenWriters
             | Self::Muster
             | Self::Meet
             | Self::Retrace

@@ -450,6 +450,20 @@ fn columns_judged(fate: &Fate) -> Option<(&Key, ColumnSet)> {
 }
 
 impl Reader {
+    /// Moves the snapshot to its lock fence now, where that is cheap, for a caller that is about to fix it.
+    /// Otherwise each later read of a row that has changed in between would be a conflict.
+    pub(crate) async fn move_to_lock_fence(&self) -> Result<(), TxnError> {
+        let (snapshot, shared) = (&self.snapshot, &self.shared);
+        let _under_way = snapshot.begin_read();
+        if let Some((fence, stamp)) = snapshot.fence_ahead(shared, FenceKind::Lock).await?
+            && snapshot.had_better_move(stamp)
+            && shared.may_read_at(fence.txn, snapshot.epoch(), stamp).await
+        {
+            snapshot.move_to_fence(shared, fence, stamp).await?;
+        }
+        Ok(())
+    }
+
     /// A transaction that reads as of its fence of this kind, if definitions have changed between its
     /// snapshot and that.
     pub async fn in_epoch_of_fence(

@@ -58,6 +58,7 @@ mod local_locks;
 mod log_numbers;
 mod logging;
 mod marks;
+mod open_writers;
 mod outwait;
 mod pieces;
 mod predecessor;

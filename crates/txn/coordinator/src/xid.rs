@@ -6,24 +6,26 @@
 //! snapshot are then the rows that the snapshot shows, by the same rules as for any other rows.
 //!
 //! ```text
-//! timestamps --->  registration commits ...... the id ...... the transaction commits
+//! timestamps --->  registration commits ... the id ... it is given out ... the transaction commits
 //! ```
 //!
 //! An id is a timestamp, chosen a little ahead of the present. Three rules make every snapshot exact:
 //!
 //! 1. **An id is given out only if its registration committed at or before it.** So a snapshot shows the
 //!    registration of every id that is not above it.
-//! 2. **A transaction commits after its id.** So a snapshot shows no commit of an id that is above it.
+//! 2. **An id is given out only once timestamps have passed it.** So ids rise, and a snapshot shows no commit
+//!    of an id that is above it.
 //! 3. **A transaction commits only by deleting its row.** So anybody may delete a row that seems
 //!    abandoned. At worst that fails a transaction, and its id has then truly ended.
+//!
+//! A writer that never asks for its id has none, but still [holds `xmin` back](crate::open_writers).
 
 use std::cell::Cell;
 use std::ops::Bound::Included;
 use std::time::Duration;
 
-use base::{TableId, Timestamp};
-use futures_lite::future::or;
-use futures_util::future::try_join;
+use base::{ClusterVersion, TableId, Timestamp};
+use futures_lite::future::{or, zip};
 use protocol::{Change, IfHeld, Written};
 use tokio::sync::oneshot;
 use types::{Selected, Value, XidSnapshot, key};
@@ -61,7 +63,33 @@ impl Transaction {
         Some(self.xid.get()?.value)
     }
 
-    /// Readies it to commit, by rules 2 and 3. If it has changed nothing, a side transaction deletes its
+    /// Which transactions have ended as of `reader`'s snapshot, which is then fixed. As in PostgreSQL, its
+    /// own id counts for the least that is open, but is not listed.
+    pub async fn xid_snapshot(
+        &self,
+        reader: &Reader,
+        recorder: &stats::Recorder,
+    ) -> Result<XidSnapshot, TxnError> {
+        reader.move_to_lock_fence().await?;
+        let (snapshot, coordinator) = (reader.export_snapshot(), Coordinator(self.shared.clone()));
+        let open = (coordinator.open_at(snapshot, reader.clone().detached())).await?;
+        let earliest_writer = match self.shared.router.cluster_version() >= ClusterVersion::V9 {
+            true => self.earliest_open_writer(snapshot, recorder).await?,
+            false => None,
+        };
+        let number = |xid: Timestamp| xid.0.cast_signed();
+        let (ids, xmax) = (open.iter().map(|record| record.xid), number(snapshot) + 1);
+        let least_open = ids.clone().chain(earliest_writer).min();
+        let others = ids.filter(|xid| Some(*xid) != self.assigned_xid());
+        Ok(XidSnapshot {
+            // Zero is no id.
+            xmin: least_open.map_or(xmax, number).clamp(1, xmax),
+            xmax,
+            open: others.map(number).collect(),
+        })
+    }
+
+    /// Readies it to commit, by rule 3. If it has changed nothing, a side transaction deletes its
     /// row, so that it still cannot fail as a writer can.
     pub(crate) async fn retire_xid(&mut self) -> Result<(), TxnError> {
         let Some(record) = self.xid.get().and_then(|it| it.record) else {
@@ -69,7 +97,6 @@ impl Transaction {
         };
         let coordinator = Coordinator(self.shared.clone());
         if !self.has_changed_rows {
-            coordinator.await_passing(record.xid).await?;
             if coordinator.remove(record).await.is_ok() {
                 self.xid.get().inspect(|it| it.note_removed());
             }
@@ -77,8 +104,7 @@ impl Transaction {
         }
         // Its change log goes beside its own rows, and not to the one shard of the ids.
         let slot = self.log.slot;
-        let passing = coordinator.await_passing(record.xid);
-        let (written, ()) = try_join(self.write(record.removal()), passing).await?;
+        let written = self.write(record.removal()).await?;
         self.log.slot = slot;
         match written[..] {
             [Written::Mutated] => Ok(()),
@@ -90,24 +116,25 @@ impl Transaction {
 
 /// The lead that would have suited a registration which began at `tag`, and `took` so long in all.
 ///
-/// It must cover the time until the `commit` is stamped, which comes before the oracle's sync, so that is
-/// allowed twice over. And a lead that has passed when the registration ends delays nobody.
+/// It must cover the time until the `commit` is stamped, so that is allowed twice over. The oracle's sync comes
+/// afterwards, and hides some or all of the wait for the id.
 fn suitable_lead(tag: Timestamp, commit: Option<Timestamp>, took: Duration) -> Duration {
     let until_stamped = commit.map_or(took, |it| Duration::from_nanos(it.0.saturating_sub(tag.0)));
-    took.max(2 * until_stamped)
+    2 * until_stamped
 }
 
 impl Coordinator {
     /// Returns once the oracle has issued a timestamp above `xid`.
     async fn await_passing(&self, xid: Timestamp) -> Result<(), TxnError> {
         let shared = &self.0;
-        loop {
+        while !base::planted!("give-out-an-id-before-its-time") {
             let now = shared.while_holding_locks(shared.oracle.now()).await?;
             let Some(nanoseconds) = xid.0.checked_sub(now.timestamp.0) else {
-                return Ok(());
+                break;
             };
             shared.host.sleep(Duration::from_nanos(nanoseconds)).await;
         }
+        Ok(())
     }
 
     async fn register(&self) -> Result<Xid, TxnError> {
@@ -129,10 +156,11 @@ impl Coordinator {
                     .await?;
                 txn.commit().await
             };
-            let outcome = insertion.await;
-            // One slow registration must not make the next commits wait for their ids.
+            let timed = async { (insertion.await, host.now() - began) };
+            let ((outcome, took), passed) = zip(timed, self.await_passing(record.xid)).await;
+            // One slow registration must not make the next transactions wait for their ids.
             let commit = outcome.as_ref().ok().copied().flatten();
-            let suitable = suitable_lead(tag, commit, host.now() - began).min(8 * lead);
+            let suitable = suitable_lead(tag, commit, took).min(8 * lead);
             usual_lead.update(|usual| match usual.is_zero() {
                 true => suitable,
                 false => (7 * usual + suitable) / 8,
@@ -141,6 +169,7 @@ impl Coordinator {
                 Ok(Some(commit))
                     if commit <= record.xid || base::planted!("give-out-an-id-that-has-passed") =>
                 {
+                    passed?;
                     return Ok(Xid {
                         value: record.xid,
                         record: Some(record),
@@ -184,26 +213,6 @@ impl Coordinator {
         let mut txn = self.begin_beside_locks().await?;
         txn.write(record.removal()).await?;
         txn.commit().await.map(drop)
-    }
-
-    /// Which ids have ended as of `reader`'s snapshot, which is then fixed. As in PostgreSQL, the
-    /// reader's `own` id counts for the least that is open, but is not listed.
-    pub async fn xid_snapshot(
-        &self,
-        reader: &Reader,
-        own: Option<Timestamp>,
-    ) -> Result<XidSnapshot, TxnError> {
-        let snapshot = reader.export_snapshot();
-        let open = self.open_at(snapshot, reader.clone().detached()).await?;
-        let number = |xid: Timestamp| xid.0.cast_signed();
-        let others = open.iter().filter(|it| Some(it.xid) != own);
-        Ok(XidSnapshot {
-            xmin: open
-                .first()
-                .map_or(number(snapshot) + 1, |it| number(it.xid)),
-            xmax: number(snapshot) + 1,
-            open: others.map(|it| number(it.xid)).collect(),
-        })
     }
 
     async fn open_at(&self, snapshot: Timestamp, reader: Reader) -> Result<Vec<Record>, TxnError> {

@@ -413,6 +413,27 @@ impl Verb for Holders {
     const METHOD: Method = Method::Holders;
 }
 
+/// Asks which other transactions have written or locked users' rows, and may not have committed by `snapshot`.
+/// From cluster version 9.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct OpenWriters {
+    pub asker: TxnId,
+    pub snapshot: Timestamp,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Writers {
+    /// The oldest few that are committing. Their clients may have been told that they have committed.
+    pub committing: Vec<(TxnId, Ticket)>,
+    /// None of the others started before this.
+    pub earliest_other: Option<Timestamp>,
+}
+
+impl Verb for OpenWriters {
+    type Answer = Writers;
+    const METHOD: Method = Method::OpenWriters;
+}
+
 impl Verb for stats::locks::Inspect {
     type Answer = stats::locks::Inspection;
     const METHOD: Method = Method::Inspect;

@@ -66,6 +66,7 @@ impl Shards {
         self.serve(server, verbs::renew_watch);
         self.serve(server, verbs::keep_alive);
         self.serve(server, verbs::holders);
+        self.serve(server, verbs::open_writers);
         self.serve(server, verbs::advance);
         self.serve(server, verbs::retrace);
         self.serve_children(server, split::receive);

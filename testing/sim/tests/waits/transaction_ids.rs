@@ -208,6 +208,128 @@ fn no_id_is_given_out_that_a_snapshot_has_already_called_ended() {
     });
 }
 
+/// One coordinator is far from the oracles, so its ids lead their registrations by much more than the other's.
+#[test]
+fn an_id_is_above_every_id_that_was_given_out_before_it_was_asked_for() {
+    tell_catching("give-out-an-id-before-its-time", SCHEMA, async |pair| {
+        let cluster = pair.cluster;
+        for other in cluster.data_nodes.iter() {
+            let round_trip = Duration::from_millis(40);
+            (cluster.network).set_distance(&cluster.coordinators[0], other, round_trip);
+        }
+        for _ in 0..10 {
+            let earlier = pair.first("BEGIN; SELECT txid_current()").await;
+            let later = pair.second("SELECT txid_current()").await;
+            assert!(earlier.parse::<u64>().unwrap() < later.parse().unwrap());
+            pair.first("COMMIT").await;
+        }
+    });
+}
+
+const EVENTS: &str = "CREATE TABLE events (position bigserial PRIMARY KEY, writer int)";
+const XMAX: &str = "SELECT pg_snapshot_xmax(pg_current_snapshot())";
+
+fn has_xmin_passed(mark: &str) -> String {
+    format!("SELECT pg_snapshot_xmin(pg_current_snapshot()) >= '{mark}'")
+}
+
+/// The writer's coordinator says nothing to the reader's, and its shards change leaders.
+#[test]
+fn a_writer_that_has_no_id_holds_xmin_back_until_it_ends() {
+    tell(EVENTS, async |pair| {
+        let cluster = pair.cluster;
+        (cluster.network).cut(&cluster.coordinators[0], &cluster.coordinators[1]);
+        pair.first("BEGIN; INSERT INTO events (writer) VALUES (1)")
+            .await;
+        let has_passed = has_xmin_passed(&pair.second(XMAX).await);
+        assert_eq!(pair.second(&has_passed).await, "f");
+        pair.hand_over_every_shard().await;
+        assert_eq!(pair.second(&has_passed).await, "f");
+        assert_eq!(pair.first("COMMIT").await, "COMMIT");
+        assert_eq!(pair.second(&has_passed).await, "t");
+    });
+}
+
+#[test]
+fn readers_and_advisory_locks_do_not_hold_xmin_back() {
+    tell(EVENTS, async |pair| {
+        pair.first("INSERT INTO events (writer) VALUES (1)").await;
+        pair.first("SELECT pg_advisory_lock(1)").await;
+        pair.first("BEGIN; SELECT count(*), pg_advisory_xact_lock(2) FROM events")
+            .await;
+        let has_passed = has_xmin_passed(&pair.second(XMAX).await);
+        assert_eq!(pair.second(&has_passed).await, "t");
+    });
+}
+
+#[test]
+fn a_writer_holds_back_the_xmin_of_a_snapshot_that_is_older_than_its_commit() {
+    let bug = "forget-writers-that-commit-after-a-snapshot";
+    tell_catching(bug, EVENTS, async |pair| {
+        pair.first("BEGIN; INSERT INTO events VALUES (1, 1)").await;
+        let has_passed = has_xmin_passed(&pair.second(XMAX).await);
+        pair.second("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+            .await;
+        pair.first("COMMIT").await;
+        pair.cluster.host().sleep(Duration::from_secs(1)).await;
+        assert_eq!(pair.second(&has_passed).await, "f");
+    });
+}
+
+/// Some inserts dawdle between drawing their numbers and writing their rows. The reader notes the highest
+/// position, and reads up to it in the very statement that sees `xmin` pass.
+#[test]
+fn a_reader_that_waits_for_xmin_to_pass_skips_no_position() {
+    tell_catching("ask-no-coordinator-for-draws", EVENTS, async |pair| {
+        let (cluster, host, is_done) = (pair.cluster, pair.cluster.host(), Cell::new(false));
+        let insert = async |writer: usize| {
+            let mut client = cluster.connect(writer % 2).await.unwrap();
+            let insert = match writer {
+                0 => {
+                    "DO $$ DECLARE drawn bigint := nextval('events_position_seq'); \
+                      BEGIN PERFORM pg_sleep(0.1); INSERT INTO events VALUES (drawn, 0); END $$"
+                }
+                _ => "INSERT INTO events (writer) VALUES (1)",
+            };
+            while !is_done.get() {
+                client.execute(insert).await.unwrap();
+                host.sleep(host.jitter(Duration::from_millis(30))).await;
+            }
+        };
+        let read = async {
+            let mut counts = Vec::new();
+            for _ in 0..20 {
+                let noted = "SELECT coalesce(max(position), 0), pg_snapshot_xmax(pg_current_snapshot()) FROM events";
+                let noted = pair.second(noted).await;
+                let (highest, mark) = noted.split_once(' ').unwrap();
+                let count = format!("SELECT count(*) FROM events WHERE position <= {highest}");
+                let guarded = format!("{count} HAVING ({})", has_xmin_passed(mark));
+                let mut seen = pair.second(&guarded).await;
+                while seen == "SELECT 0" {
+                    seen = pair.second(&guarded).await;
+                }
+                counts.push((count, seen));
+            }
+            is_done.set(true);
+            counts
+        };
+        let (counts, _) = zip(read, join_all((0..4).map(insert))).await;
+        for (count, seen) in counts {
+            assert_eq!(pair.second(&count).await, seen, "{count}");
+        }
+    });
+}
+
+#[test]
+fn a_poller_that_locks_first_sees_a_row_that_arrived_after_its_lock_was_asked_for() {
+    tell(SCHEMA, async |pair| {
+        pair.first("RESET default_transaction_isolation").await;
+        pair.first("BEGIN; SELECT pg_advisory_xact_lock(1)").await;
+        pair.second("INSERT INTO outbox VALUES (2)").await;
+        assert_eq!(pair.first(POLL).await, "2");
+    });
+}
+
 #[test]
 fn before_the_upgrade_is_finalized_an_id_is_only_a_number_and_there_are_no_snapshots() {
     let mut settings = node::Settings::default();

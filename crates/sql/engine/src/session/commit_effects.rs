@@ -80,6 +80,10 @@ impl SessionState {
 
     /// This cannot fail, since the transaction has committed.
     pub(crate) async fn after_commit(&self, timestamp: Option<Timestamp>) {
+        // Later transactions of a pipeline may have had their numbers drawn already.
+        if self.blind_draws.borrow().is_empty() {
+            (self.activity).close_draws(timestamp.max(self.last_commit.get()));
+        }
         self.last_commit.update(|last| timestamp.or(last));
         self.variables.commit();
         self.listener.commit();

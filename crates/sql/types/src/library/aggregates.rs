@@ -4,7 +4,7 @@ use super::{Answer, Arguments, Library, strings};
 use crate::AggregateFunction::{Average, Count, Max, Min, SumAsBigInt, SumAsNumeric};
 use crate::{AggregateFunction, Arithmetic, Array, Spread, SqlError, SqlState, Type, Value};
 
-const ORDERED: &str = "int2 int4 int8 numeric float4 float8 text bpchar oid \
+const ORDERED: &str = "int2 int4 int8 numeric float4 float8 text bpchar oid xid8 \
     inet pg_lsn date time timestamp timestamptz interval anyarray anyenum";
 
 pub(super) fn define(library: &mut Library) {

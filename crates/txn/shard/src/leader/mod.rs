@@ -42,6 +42,7 @@ use std::task::Poll;
 use base::{GroupId, HashMap, Key, ShardId, SlotRange, Term, Timestamp, TxnId};
 use multiraft::{Appended, Deposed, Leadership};
 use protocol::{Caller, Child, Progress, Refusal};
+use stats::CommittedWriters;
 use tokio::sync::Notify;
 
 use self::allotments::Allotments;
@@ -83,6 +84,8 @@ pub struct Leader {
     pub retired: RetiredTerms,
     /// No version of any of its rows is later than this.
     pub last_commit: Cell<Timestamp>,
+    /// When the writers that have committed here started.
+    pub committed_writers: RefCell<CommittedWriters>,
     /// The entry of the last outcome that it has proposed. The store lacks some commits until that is applied.
     pub last_finish: RefCell<Option<Appended>>,
     pub bounds: Cell<Bounds>,
@@ -133,6 +136,7 @@ impl Leader {
             lease: Lease::inherit(state.lease),
             retired: state.retired.clone(),
             last_commit: state.last_commit.into(),
+            committed_writers: CommittedWriters::unknown_through(state.last_commit).into(),
             last_finish: RefCell::default(),
             bounds: state.bounds.into(),
             ticket_cutoff: TicketCutoff::at(state.ticket_cutoff),

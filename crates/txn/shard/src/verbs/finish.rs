@@ -15,6 +15,7 @@ use oracle::Ticket;
 use protocol::{Finish, Mode, Outcome, Refusal};
 use smallvec::SmallVec;
 
+use super::holders::note_committed_writer;
 use super::prepare::{log_additions, log_parts};
 use crate::leader::Leader;
 use crate::locks::participant::{Participant, Stage};
@@ -115,6 +116,7 @@ fn apply(leader: &Rc<Leader>, participant: Rc<Participant>, request: Finish) -> 
     if let Outcome::Committed(at) = outcome {
         leader.last_commit.update(|last| last.max(at));
         note_owned_rows(leader, &participant, at);
+        note_committed_writer(leader, &participant, at);
     }
     for addition in participant.holdings.take_additions() {
         finish_addition(leader, txn, addition, outcome);

@@ -33,7 +33,7 @@ pub use attest::attest;
 pub use export::export;
 pub use finish::{Finishing, PREFETCHED_TOGETHER, finish, finish_and_conclude, prefetch_finishes};
 pub use fused::{fused, marked_fused};
-pub use holders::holders;
+pub use holders::{holders, open_writers};
 pub use keep_alive::keep_alive;
 pub use prepare::{
     Preparing, Promising, await_logged, latest_seen, log_changes, prepare, watchers,

@@ -173,6 +173,13 @@ impl BlindDraws {
 }
 
 impl SessionState {
+    /// Holds `pg_snapshot_xmin` back until the numbers that it is about to draw have reached their shards.
+    /// `snapshot` is its statement's, if that has one.
+    pub(super) fn note_draw(&self, snapshot: Option<Timestamp>) {
+        let issued = snapshot.max(self.last_commit.get());
+        self.activity.note_draw(issued.unwrap_or_default());
+    }
+
     /// Draws the numbers that `tally` has counted in `epoch`, and that the session has not cached.
     pub(crate) async fn draw_for(
         &self,
@@ -180,6 +187,7 @@ impl SessionState {
         additions: Additions,
         coordinator: &Coordinator,
     ) -> Result<(), Failure> {
+        self.note_draw(None);
         let shortfall = tally.shortfall(self, epoch);
         let wants = shortfall.iter().map(|(it, count)| (counter(it), *count));
         let drawn = coordinator

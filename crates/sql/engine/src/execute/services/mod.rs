@@ -321,12 +321,9 @@ impl Context<'_> {
         Ok(match service {
             Service::TransactionId => bigint(txn.xid(registers).await?),
             Service::AssignedId(_) => txn.assigned_xid().map(bigint).into(),
-            _ => (self
-                .executor
-                .coordinator
-                .xid_snapshot(self.run.own_reader()?, txn.assigned_xid()))
-            .await?
-            .into(),
+            _ => Box::pin(txn.xid_snapshot(self.run.own_reader()?, &self.executor.recorder))
+                .await?
+                .into(),
         })
     }
 

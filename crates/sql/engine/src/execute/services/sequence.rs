@@ -260,6 +260,7 @@ impl Services<'_> {
                 return Ok(());
             }
             let wanted = lacking.next_multiple_of(sequence.cache.unsigned_abs());
+            (self.session_state).note_draw(self.reader.map(coordinator::Reader::snapshot));
             if self.is_speculative {
                 run = Some(self.draw_blind(sequence, wanted).await?);
                 continue;

@@ -274,8 +274,13 @@ impl Catalogs {
         databases.get(&database)?.epochs.get(epoch)?.get().cloned()
     }
 
+    /// Whether a statement can be planned for `epoch` with no message.
+    pub fn has_loaded(&self, database: Oid, epoch: CatalogEpoch) -> bool {
+        self.loaded(database, epoch).is_some()
+    }
+
     /// One at least as late as any epoch that this thread has heard of. Mostly that costs no message.
-    pub(super) async fn last_heard_of(&self, database: Oid) -> Result<Rc<Catalog>, Failure> {
+    pub async fn last_heard_of(&self, database: Oid) -> Result<Rc<Catalog>, Failure> {
         match self.loaded(database, self.coordinator.likely_catalog()) {
             Some(catalog) => Ok(catalog),
             None => Ok(self.latest(database).await?.0),

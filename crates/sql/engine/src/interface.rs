@@ -67,6 +67,7 @@ pub struct SessionState {
     pub(crate) sequences: RefCell<Rc<Sequences>>,
     pub(crate) draws: RefCell<Draws>,
     pub(crate) blind_draws: RefCell<crate::execute::BlindDraws>,
+    pub(crate) replanning: crate::session::Replanning,
     /// Is set whenever a statement asks for a time later than its transaction's start.
     pub(crate) has_read_clock: Cell<bool>,
     pub(crate) deferred: RefCell<Deferred>,

@@ -170,6 +170,15 @@ impl Circumstances<'_> {
         self.standing != Standing::Ordinary || self.is_read_committed || self.is_alone
     }
 
+    /// If not, the statement is off the fast path whatever its plan, so none is made for that.
+    pub fn may_be_blind(&self) -> bool {
+        match self.standing {
+            Standing::Undecided => self.may_arrive_whole,
+            Standing::Gathering => true,
+            Standing::Ordinary => false,
+        }
+    }
+
     fn is_copy(&self) -> bool {
         (self.prepared).is_some_and(|it| matches!(it.statement(), Statement::CopyOut(_)))
     }

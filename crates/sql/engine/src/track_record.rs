@@ -19,6 +19,8 @@ pub struct TrackRecord {
     credit_for_templates: Cell<i8>,
     /// Each miss tries the other outcome, so that the commoner one is mostly expected.
     upserts: Cell<Upserts>,
+    /// Whether the statement's latest plan could take the fast path. `None` until it has been run.
+    pub has_blind_plans: Cell<Option<bool>>,
     pub forecast: Rc<Forecast>,
     /// The numbers of the lone transactions that follow templates, and whose first draw is this statement's.
     pub template_forecast: Forecast,

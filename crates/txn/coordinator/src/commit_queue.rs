@@ -8,6 +8,7 @@
 
 use std::future;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use base::waiting::Observer;
 use tokio::sync::{mpsc, oneshot};
@@ -17,7 +18,10 @@ use crate::draws::DrawQueue;
 use crate::gathering::Gathering;
 use crate::waves::crowds::SharedCrowds;
 use crate::write_set::job::{Job, Lanes, Outcome, Queued};
-use crate::{Coordinator, Timeouts, WriteSet};
+use crate::{Coordinator, Timeouts, WriteSet, WriteSetError};
+
+/// How long a thread waits to be told of an epoch that a commit has met. Nothing interrupts that.
+const EPOCH_TIMEOUT: Duration = Duration::from_millis(100);
 
 type WayBack = mpsc::UnboundedSender<Vec<(Box<Job>, Outcome)>>;
 
@@ -111,6 +115,11 @@ impl Coordinator {
         }
     }
 
+    async fn hear_of_the_epoch(&self) -> bool {
+        let timeout = EPOCH_TIMEOUT + 2 * self.crossing_time();
+        matches!(self.0.host.timeout(timeout, self.now()).await, Ok(Ok(_)))
+    }
+
     /// Commits what a speculative transaction has gathered. Drop this, and the outcome is unknown.
     pub async fn commit_write_set(&self, mut write_set: WriteSet, timeouts: Timeouts) -> Outcome {
         if write_set.has_logged_changes() {
@@ -127,6 +136,7 @@ impl Coordinator {
             lanes if write_set.is_in_a_wave() => lanes.of_waves.clone(),
             lanes => lanes.usual.clone(),
         };
+        let epoch = write_set.catalog;
         lane.send(Box::new(Job {
             write_set,
             timeouts,
@@ -134,6 +144,11 @@ impl Coordinator {
             answer,
         }));
         match outcome.await {
+            // Only the queue's thread has heard of the new epoch, and the session would plan for the old one again.
+            Ok(Err(WriteSetError::OtherEpoch)) if self.likely_catalog() == epoch => {
+                let _or_it_is_refused_again = Box::pin(self.hear_of_the_epoch()).await;
+                Err(WriteSetError::OtherEpoch)
+            }
             Ok(outcome) => outcome,
             // The process is ending. No statement may be answered, since any of them may have failed.
             Err(_) => future::pending().await,

@@ -197,6 +197,7 @@ impl Coordinator {
         Ok(Drawn {
             rank: None,
             since: recent.map_or(Timestamp::ZERO, |it| it.timestamp),
+            epoch: recent.map(|it| it.catalog),
             shares: shares.collect(),
         })
     }

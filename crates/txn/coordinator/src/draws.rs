@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use base::{Key, Timestamp};
+use oracle::CatalogEpoch;
 use protocol::Receipt;
 use smallvec::SmallVec;
 use tokio::sync::{mpsc, oneshot};
@@ -24,6 +25,8 @@ pub type Wants = SmallVec<[(Counter, u64); 2]>;
 pub struct Drawn {
     /// A timestamp that was issued before any of the numbers was drawn.
     pub since: Timestamp,
+    /// The epoch of that timestamp, if there is one.
+    pub epoch: Option<CatalogEpoch>,
     /// Present if they were drawn in a wave.
     pub rank: Option<Rank>,
     /// For each sequence.

@@ -16,7 +16,8 @@ use std::sync::Arc;
 use base::effort::memory::growth_of;
 use catalog::Namespace;
 use catalog_store::{Admission, Draft};
-use coordinator::{CatalogEpoch, Transaction, Txn};
+use coordinator::{CatalogEpoch, Speculation, Transaction, Txn, WriteSet};
+use futures_util::FutureExt;
 use parser::ast::Statement;
 use planner::{Plan, plan};
 use types::time::Style;
@@ -72,6 +73,32 @@ impl Engine {
         let plan = plans.get(epoch, &session_state.outlook())?;
         let is_held_up = plan.meets_a_gate || own.is_some() && catalog_store::uses_temporary(plan);
         (!is_held_up).then(|| plan.clone())
+    }
+
+    /// Makes the statement's shared plan for `epoch`, whose catalog is at hand, with no snapshot. Errors are
+    /// left for the plain route to report.
+    pub(crate) fn plan_ahead(
+        &self,
+        prepared: &Prepared,
+        session_state: &SessionState,
+        epoch: CatalogEpoch,
+    ) {
+        // If no plan is kept, it is not tried again until some other run has made one.
+        prepared.track_record.has_blind_plans.set(Some(false));
+        let txn = Speculation::from(WriteSet::placeholder(epoch));
+        let _kept_or_not = self.plan(prepared, session_state, &txn).now_or_never();
+    }
+
+    /// Whether the statement has a plan for `epoch`, even one that is not [ready](Self::ready_plan).
+    pub(crate) fn has_plan(
+        &self,
+        prepared: &Prepared,
+        session_state: &SessionState,
+        epoch: CatalogEpoch,
+    ) -> bool {
+        let own = session_state.draft.borrow().own_plans(&prepared.plans);
+        let plans = own.as_ref().unwrap_or(&prepared.plans).borrow();
+        plans.get(epoch, &session_state.outlook()).is_some()
     }
 
     /// Binds the statement to the schema that `txn` sees, whose draft is `draft`. A write waits for
@@ -138,6 +165,8 @@ impl Engine {
                 self.executor.catalogs.look_after(plans);
             }
             (plans.borrow_mut()).insert(epoch, &session_state.outlook(), &plan, charge);
+            let is_blind = plan.fitness.against_write_set.is_none();
+            prepared.track_record.has_blind_plans.set(Some(is_blind));
         }
         Ok(plan)
     }

@@ -88,6 +88,7 @@ impl SessionState {
         self.variables.commit();
         self.listener.commit();
         self.draws.take();
+        self.replanning.end();
         self.draft.borrow_mut().end();
         self.calls.client_cursors.settle_held();
         self.move_slots().await;

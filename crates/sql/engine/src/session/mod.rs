@@ -18,6 +18,7 @@ mod idle;
 mod in_doubt;
 mod lookahead;
 mod relabelled;
+mod replanning;
 mod replication;
 mod restore;
 mod routing;
@@ -47,6 +48,7 @@ pub use control::Completion;
 pub use cursors::Cursor;
 pub use identity::Login;
 pub use lookahead::Lookahead;
+pub use replanning::Replanning;
 pub use replication::NamedRow;
 pub use restore::{Checkpoint, StatementStart, Undo};
 pub use statements::Described;
@@ -141,6 +143,7 @@ impl SessionState {
             sequences: Default::default(),
             draws: Default::default(),
             blind_draws: Default::default(),
+            replanning: Default::default(),
             has_read_clock: Default::default(),
             deferred: Default::default(),
             is_in_block: false,

@@ -218,6 +218,7 @@ impl SessionState {
             sequences,
             draws,
             blind_draws,
+            replanning,
             deferred: _,
             draft: _,
             watches: _,
@@ -275,6 +276,7 @@ impl SessionState {
                 variables.roll_back();
                 draws.take();
                 blind_draws.take();
+                replanning.end();
             }
         }
     }

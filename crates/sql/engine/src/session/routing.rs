@@ -45,9 +45,15 @@ impl Session {
                 .unwrap_or_else(likely);
             circumstances.has_other_catalog =
                 transaction.is_some_and(|it| state.draft.borrow().shared_epoch(it) != Some(epoch));
-            self.engine.ready_plan(prepared, state, epoch)
+            match circumstances.may_be_blind() {
+                true => self.plan_for_fast_path(prepared, epoch),
+                false => self.engine.ready_plan(prepared, state, epoch),
+            }
         });
         let plan = plan.flatten();
+        if plan.is_none() {
+            super::replanning::note_unplanned(prepared);
+        }
         let choice = route::choose(plan.as_ref().map(|it| &it.fitness), &circumstances);
         let is_to_blame = match &plan {
             // A query by itself has no commit to hasten.

@@ -80,6 +80,14 @@ impl SpeculationState {
         matches!(self, Self::Open)
     }
 
+    /// How many times a transaction that is about to begin has been tried blind before.
+    pub fn retries(&self) -> u32 {
+        match self {
+            Self::Reopened(times) => *times,
+            _ => 0,
+        }
+    }
+
     pub fn is_provisional(&self) -> bool {
         matches!(self, Self::Speculating(_) | Self::Lost { .. })
     }
@@ -124,11 +132,7 @@ impl SpeculationState {
     /// Makes the bet, unless an earlier statement has.
     fn begin(&mut self, engine: &Engine, invocation: Invocation<'_>) -> &mut Bet {
         if let Self::Open | Self::Reopened(_) = self {
-            let retries = if let Self::Reopened(it) = self {
-                *it
-            } else {
-                0
-            };
+            let retries = self.retries();
             let track_record = &invocation.prepared.track_record;
             (invocation.session_state.clearance.borrow_mut()).start(engine.host().now());
             let epoch = engine.coordinator().likely_catalog();
@@ -211,22 +215,21 @@ impl SpeculationState {
         let outcome = match write_set.rounds() {
             // Only a commit would confirm the schema.
             0 => Err(WriteSetError::Mispredicted),
-            _ => {
-                engine
-                    .coordinator()
-                    .commit_write_set(write_set, timeouts)
-                    .await
-            }
+            _ => (engine.coordinator().commit_write_set(write_set, timeouts)).await,
         };
         let has_drawn = !session_state.blind_draws.borrow().is_empty();
         if has_drawn && matches!(outcome, Ok(_) | Err(WriteSetError::OutcomeUnknown(_))) {
             let draws = session_state.blind_draws.take();
             Box::pin(draws.keep_used(engine.host(), engine.coordinator())).await;
         }
+        if matches!(outcome, Err(WriteSetError::OtherEpoch)) && session_state.replanning.try_again()
+        {
+            let draws = session_state.blind_draws.take();
+            Box::pin(draws.keep_none(engine.host(), engine.coordinator())).await;
+            return Err(self.lose(Self::Reopened(retries), began));
+        }
         if let Err(error) = &outcome {
-            session_state
-                .activity
-                .leave_fast_path(routing::of_commit(error));
+            (session_state.activity).leave_fast_path(routing::of_commit(error));
         }
         let next = match outcome {
             Ok(commit) => {
@@ -253,11 +256,14 @@ impl SpeculationState {
                 Self::after(error, answers, &bet.track_record, retries, has_numbers)
             }
         };
-        *self = Self::Lost {
-            next: next.into(),
-            began,
-        };
-        Err(Failure::needs_snapshot())
+        Err(self.lose(next, began))
+    }
+
+    /// Returns the failure that has the connection rewind, and go on as `next` says.
+    fn lose(&mut self, next: Self, began: Option<Instant>) -> Failure {
+        let next = next.into();
+        *self = Self::Lost { next, began };
+        Failure::needs_snapshot()
     }
 
     /// How to run a transaction again whose blind commit has left no trace. `retries` is

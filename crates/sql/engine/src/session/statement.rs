@@ -149,6 +149,7 @@ impl Session {
         {
             return Ok(tag);
         }
+        self.load_catalog_for(prepared, lookahead).await;
         let early_plan = match self.choose_route(prepared, lookahead) {
             (Route::Speculation, Some(plan)) => {
                 let invocation = Invocation {
@@ -157,10 +158,8 @@ impl Session {
                     parameters,
                     session_state: &self.session_state,
                 };
-                return (self
-                    .speculation_state
-                    .answer(&self.engine, (invocation, plan), sink))
-                .await;
+                let state = &mut self.speculation_state;
+                return state.answer(&self.engine, (invocation, plan), sink).await;
             }
             (route, plan) => plan.filter(|_| route == Route::Early),
         };

@@ -181,7 +181,7 @@ impl Session {
         let description = match prepared.statement() {
             Statement::Session(it) => describe_unbound(declared, show::columns(it)?),
             _ => {
-                let plan = (self.engine).ready_plan(prepared, &self.session_state, txn.epoch);
+                let plan = self.plan_for_fast_path(prepared, txn.epoch);
                 plan.ok_or(Unexpected)?.description.clone()
             }
         };

@@ -78,6 +78,8 @@ pub enum PipelineOutcome {
     Unknown(Vec<Bytes>, Failure),
     /// It has left no trace. Its first transaction may be tried again, with fewer others.
     Refused,
+    /// It has waited too long, and has left no trace. Its first transaction may be tried again, alone.
+    TimedOut,
     /// It has left no trace, and its first transaction must be run in the plain way.
     Failed,
 }
@@ -194,7 +196,8 @@ impl Session {
     /// Whether it is between transactions, with nothing left over that the next must heed.
     pub fn may_follow_templates(&self) -> bool {
         self.state.block == Block::Idle
-            && matches!(self.speculation_state, SpeculationState::Open)
+            && self.speculation_state.standing() == Standing::Undecided
+            && !self.speculation_state.has_left_draws(&self.session_state)
             && !self.guess.is_provisional()
             && self.holds_nothing()
             && self.first_run.is_none()
@@ -243,7 +246,7 @@ impl Session {
         }
         Unexpected::unless(may_have_a_template(prepared))?;
         let (engine, session_state) = (&self.engine, &self.session_state);
-        let plan = (engine.ready_plan(prepared, session_state, txn.epoch)).ok_or(Unexpected)?;
+        let plan = (self.plan_for_fast_path(prepared, txn.epoch)).ok_or(Unexpected)?;
         txn.check_route(prepared, &plan, session_state)?;
         let invocation = Invocation {
             prepared,
@@ -337,6 +340,11 @@ impl Session {
             {
                 PipelineOutcome::Unknown(echoes, Failure::of_unknown_blind_commit(has_drawn))
             }
+            Err(WriteSetError::OtherEpoch) if self.session_state.replanning.try_again() => {
+                self.activity().retry();
+                Box::pin(self.give_back_numbers()).await;
+                return PipelineOutcome::Refused;
+            }
             Err(error) => {
                 (self.activity()).leave_fast_path(super::routing::of_commit(&error));
                 self.activity().retry();
@@ -344,17 +352,28 @@ impl Session {
                     return PipelineOutcome::Refused;
                 }
                 pipeline.track_record.note_try();
-                let (answers, retries) = (&pipeline.answers, (!has_timeout).then_some(0));
-                let record = &pipeline.track_record;
+                let retries = (!has_timeout).then_some(self.speculation_state.retries());
+                let (answers, record) = (&pipeline.answers, &pipeline.track_record);
                 let has_numbers = has_drawn || !pipeline.tally.is_empty();
                 let next = SpeculationState::after(error, answers, record, retries, has_numbers);
-                self.speculation_state = next;
-                return PipelineOutcome::Failed;
+                return Box::pin(self.go_on_as(next)).await;
             }
         };
+        self.speculation_state = SpeculationState::Open;
         pipeline.track_record.note_try();
         self.state.statements.unnamed = unnamed;
         outcome
+    }
+
+    /// For a pipeline that has left no trace, and whose first transaction is to be run as `next` says.
+    async fn go_on_as(&mut self, next: SpeculationState) -> PipelineOutcome {
+        self.speculation_state = next;
+        if self.speculation_state.standing() == Standing::Ordinary {
+            return PipelineOutcome::Failed;
+        }
+        // It follows templates again, since only so can it join a wave.
+        self.give_back_numbers().await;
+        PipelineOutcome::TimedOut
     }
 
     fn count(&self, calls: &[Call], original: &str) {

@@ -243,13 +243,13 @@ impl<'a> Connection<'a> {
             if effort::is_slice_spent() {
                 Box::pin(self.service.host.give_way()).await;
             }
-            let Some(following) = self.follow_templates() else {
-                break;
-            };
-            if !following.await? {
+            if let Some(following) = self.follow_templates()
+                && following.await?
+            {
+                has_dealt = true;
+            } else if !self.wants_to_catch_up() || !Box::pin(self.catch_up()).await? {
                 break;
             }
-            has_dealt = true;
         }
         Ok(has_dealt)
     }

@@ -10,9 +10,10 @@ use std::pin::Pin;
 use base::waiting::announced;
 use engine::{Cause, Failure, Pipeline, PipelineOutcome, WantedNumbers};
 use futures_lite::future::{or, poll_once};
+use types::SqlState;
 
 use super::Connection;
-use super::statement::interruption;
+use super::statement::{interruptible, interruption};
 use super::template::{First, Position, Reading};
 use crate::error::Error;
 use crate::socket::Mark;
@@ -87,24 +88,50 @@ impl Connection<'_> {
             }
             Err(error) => {
                 self.output.rewind(mark);
-                let Error::Statement(failure) = error else {
-                    return Err(error);
-                };
-                if !base::planted!("take-back-a-cancel") {
-                    self.seat.stop_again(failure.error);
-                }
-                return Ok(false);
+                return self.leave_to_the_plain_path(error);
             }
         };
         let unnamed = end.unnamed_statement.clone();
         let outcome = self.session.commit_pipeline(pipeline, unnamed).await;
         match (&outcome, began) {
-            (PipelineOutcome::Refused | PipelineOutcome::Failed, Some(began)) => {
-                self.note_blind_wait(began);
+            (PipelineOutcome::Committed(_) | PipelineOutcome::Unknown(..), _) | (_, None) => {
+                self.blind_wait = None;
             }
-            _ => self.blind_wait = None,
+            (_, Some(began)) => self.note_blind_wait(began),
         }
         self.conclude_pipeline(outcome, (count, end), mark).await
+    }
+
+    /// Has the plain path meet a cancel or a timeout again, and report it.
+    fn leave_to_the_plain_path(&self, error: Error) -> Result<bool, Error> {
+        let Error::Statement(failure) = error else {
+            return Err(error);
+        };
+        if !base::planted!("take-back-a-cancel") {
+            self.seat.stop_again(failure.error);
+        }
+        Ok(false)
+    }
+
+    /// Whether the next transaction's templates were given up only because the catalog's epoch was new.
+    pub(super) fn wants_to_catch_up(&self) -> bool {
+        self.session.wants_to_catch_up() && self.may_follow_templates()
+    }
+
+    /// Waits for the new epoch's catalog. Returns whether templates are worth another try.
+    pub(super) async fn catch_up(&mut self) -> Result<bool, Error> {
+        self.time_spent = self.time_spent_blind();
+        let (host, timeout) = (&self.service.host, self.time_left());
+        let (began, stop) = (host.now(), interruption(host, &self.seat, timeout));
+        let loading = async { Ok(self.session.catch_up().await) };
+        let outcome = interruptible(host, loading, stop, self.input).await;
+        timeout.inspect(|_| self.note_blind_wait(began));
+        match outcome {
+            Err(Error::Statement(failure)) if failure.error.state != SqlState::QUERY_CANCELED => {
+                Ok(false)
+            }
+            outcome => outcome.or_else(|error| self.leave_to_the_plain_path(error)),
+        }
     }
 
     /// For `count` transactions whose answers follow `mark`. Returns false if the first must take the plain path.
@@ -144,12 +171,15 @@ impl Connection<'_> {
                 self.output.rewind(mark);
                 self.window = Window(count / 2);
             }
-            PipelineOutcome::Failed => {
+            PipelineOutcome::TimedOut | PipelineOutcome::Failed => {
+                let follows_again = matches!(outcome, PipelineOutcome::TimedOut);
                 // A group has timed out, and each half of it might take as long.
                 self.window = if count > 1 { Window(1) } else { self.window };
                 self.output.rewind(mark);
                 // Nothing interrupts a blind commit, so it may have outlived its client.
-                return poll_once(self.input.closed()).await.map_or(Ok(false), Err);
+                return poll_once(self.input.closed())
+                    .await
+                    .map_or(Ok(follows_again), Err);
             }
         }
         Ok(true)
@@ -165,6 +195,10 @@ impl Connection<'_> {
         if !self.draw(&mut paused.1).await? {
             self.output.rewind(mark);
             return Ok(None);
+        }
+        if self.session.is_outdated(&paused.1) {
+            self.output.rewind(mark);
+            return Ok(self.gather_with_numbers(&paused.1, 1, mark).await);
         }
         if let Some((pipeline, end)) = self.gather_rest(paused.0, mark) {
             self.is_pipelining = self.has_more_after(&end);
@@ -196,21 +230,31 @@ impl Connection<'_> {
             gathered => return Ok(gathered),
         };
         self.output.rewind(mark);
-        let epoch = pipeline.catalog_epoch();
-        let is_drawn = Box::pin(self.draw(&mut pipeline.into_wanted_numbers())).await?;
-        let gathered = is_drawn.then(|| self.gather_all(count)).flatten();
-        // Its commit must confirm the definitions under which it drew.
-        let is_ready = |(pipeline, ..): &Gathered| {
-            !pipeline.lacks_numbers()
-                && (pipeline.catalog_epoch() == epoch
-                    || base::planted!("gather-again-in-another-epoch"))
-        };
-        if gathered.as_ref().is_some_and(is_ready) {
-            return Ok(gathered);
+        let mut wanted = pipeline.into_wanted_numbers();
+        if !Box::pin(self.draw(&mut wanted)).await? {
+            return Ok(None);
+        }
+        Ok(self.gather_with_numbers(&wanted, count, mark).await)
+    }
+
+    /// Gathers at most `count` transactions, in the present epoch, with the numbers that have been drawn. If those
+    /// do not serve it gives them back, and takes back the answers from `mark` on.
+    async fn gather_with_numbers(
+        &mut self,
+        wanted: &WantedNumbers,
+        count: usize,
+        mark: Mark,
+    ) -> Option<Gathered> {
+        let gathered = self.gather_all(count);
+        if (gathered.as_ref()).is_some_and(|it| self.session.has_numbers_for(&it.0, wanted)) {
+            return gathered;
         }
         self.output.rewind(mark);
         Box::pin(self.session.give_back_numbers()).await;
-        Ok(None)
+        if self.session.is_outdated(wanted) {
+            self.session.note_new_epoch();
+        }
+        None
     }
 
     fn gather_all(&mut self, most: usize) -> Option<Gathered> {

@@ -323,13 +323,18 @@ impl PendingCommits {
             timeline.log(self.shared().host.now());
         }
         let echoes = pending.take_echoes();
-        let is_member = pending.rank.is_some();
+        let (is_member, has_other_epoch) = (pending.rank.is_some(), pending.has_other_epoch);
         pending.queued.answer(match ending {
             Ending::Committed(timestamp) => Ok(WriteSetCommit { timestamp, echoes }),
             Ending::Unknown => Err(WriteSetError::OutcomeUnknown(echoes)),
+            Ending::Aborted | Ending::Invalidated if has_other_epoch => {
+                Err(WriteSetError::OtherEpoch)
+            }
             // Its proxy has ended, or a later member has overtaken it.
             Ending::Aborted | Ending::Invalidated if is_member => Err(WriteSetError::Overtaken),
-            Ending::Aborted | Ending::Invalidated => Err(WriteSetError::NeedsSnapshot),
+            // A stall does this to all that are pending, which would crowd the plain route.
+            Ending::Aborted => Err(WriteSetError::TimedOut),
+            Ending::Invalidated => Err(WriteSetError::NeedsSnapshot),
         });
     }
 
@@ -375,6 +380,7 @@ impl CommitOwner for InSlab<'_> {
             Doubt::OtherEpoch(stamp) => stamp,
             Doubt::PastDeadline => return None,
         };
+        self.0.slab.borrow_mut()[self.1].has_other_epoch = true;
         refuse_new_schema().ok()?;
         Some(Premises {
             epoch: Some(stamp.catalog),

@@ -1,5 +1,6 @@
 //! Commits a blind transaction a statement at a time, in a task of its own, so that it can wait for locks.
 
+use std::cell::Cell;
 use std::mem;
 use std::pin::pin;
 use std::time::Duration;
@@ -50,7 +51,11 @@ impl Coordinator {
         let _running = cancel.note_running(transaction.id());
         let writing = write_in_order(&mut transaction, write_set);
         let written = self.before(deadline, cancel, writing).await??;
-        let committed = transaction.commit_checked(async |_| refuse_new_schema());
+        let has_other_epoch = Cell::new(false);
+        let committed = transaction.commit_checked(async |at_commit| {
+            has_other_epoch.set(at_commit.catalog_epoch() != write_set.catalog);
+            refuse_new_schema()
+        });
         let echoes = || written.into_iter().filter_map(echo_in).collect();
         match committed.await {
             Ok(Some(timestamp)) => Ok(WriteSetCommit {
@@ -58,6 +63,7 @@ impl Coordinator {
                 echoes: echoes(),
             }),
             Err(TxnError::OutcomeUnknown) => Err(WriteSetError::OutcomeUnknown(echoes())),
+            Err(_) if has_other_epoch.get() => Err(WriteSetError::OtherEpoch),
             Ok(None) | Err(_) => Err(WriteSetError::NeedsSnapshot),
         }
     }
@@ -66,8 +72,10 @@ impl Coordinator {
     /// schema, and makes each leader show by its lease that it is not out of date.
     async fn begin_in_order(&self, write_set: &WriteSet) -> Result<Transaction, WriteSetError> {
         let start = self.0.oracle.now().await.ok();
-        let start = start.filter(|start| start.catalog == write_set.catalog);
         let start = start.ok_or(WriteSetError::NeedsSnapshot)?;
+        if start.catalog != write_set.catalog {
+            return Err(WriteSetError::OtherEpoch);
+        }
         let mut transaction = Transaction::new(&self.0, start, WriteBasis::Blind);
         (transaction.log, transaction.marks) = (write_set.log.clone(), Marks::Unbegun);
         Ok(transaction)

@@ -31,6 +31,8 @@ pub struct PendingCommit {
     pub seniority: TxnId,
     /// Whether its shards may mark its rows, in place of logging them.
     pub may_be_carried: bool,
+    /// Whether the oracle has refused it for its epoch.
+    pub has_other_epoch: bool,
     /// By when it must have prepared.
     pub deadline: Instant,
     /// When it began to prepare, or later to decide.
@@ -110,6 +112,7 @@ impl PendingCommit {
             commit: Commit::new(TxnId(ticket.0), ticket, terms),
             seniority: TxnId(ticket.0),
             may_be_carried: false,
+            has_other_epoch: false,
             deadline,
             since: now,
             serial: 0,

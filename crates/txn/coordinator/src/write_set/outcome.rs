@@ -30,9 +30,11 @@ pub enum WriteSetError {
     Mispredicted,
     /// Another had one of its rows after it drew. It may be tried again, with new numbers.
     Overtaken,
+    /// The catalog has left the epoch that it was planned for. It may be planned and tried again.
+    OtherEpoch,
     /// It must be run as an ordinary transaction for some other reason.
     NeedsSnapshot,
-    /// It waited too long, most likely for a lock, or was cancelled. It can be run again either way.
+    /// It waited too long, for a lock or for the oracle, or was cancelled. It can be run again either way.
     TimedOut,
     /// With the [echoes](WriteSetCommit::echoes) that hold if it has committed.
     OutcomeUnknown(Vec<Bytes>),

@@ -35,6 +35,8 @@ pub struct BlindDraws {
     stocks: SmallVec<[Stock; 2]>,
     /// A timestamp that was issued before its first draw.
     since: Timestamp,
+    /// Present if a template has drawn them all: an epoch that had begun before that.
+    epoch: Option<CatalogEpoch>,
     /// Present if a template has drawn them all in a wave.
     rank: Option<Rank>,
     /// That of the first statement that draws, or else of the running one.
@@ -77,6 +79,16 @@ impl BlindDraws {
 
     pub fn forecast(&self) -> Option<&Forecast> {
         self.forecast.as_deref().filter(|_| !self.is_empty())
+    }
+
+    /// Whether it has just the numbers that a draw which was planned in `epoch` would have given `tally`.
+    /// They were drawn after that epoch began, and a commit shows that it had not ended.
+    pub fn suit(&self, tally: &Tally, epoch: CatalogEpoch) -> bool {
+        let is_redefined = |stock: &Stock| {
+            (tally.sequences()).any(|it| it.oid == stock.sequence.oid && *it != stock.sequence)
+                && !base::planted!("keep-numbers-of-a-redefined-sequence")
+        };
+        self.epoch == Some(epoch) && !self.stocks.iter().any(is_redefined)
     }
 
     /// Whether drawing again is unlikely to help.
@@ -195,6 +207,7 @@ impl SessionState {
             .await?;
         self.blind_draws.replace_with(|earlier| BlindDraws {
             since: earlier.since,
+            epoch: drawn.epoch,
             rank: drawn.rank,
             ..BlindDraws::default()
         });

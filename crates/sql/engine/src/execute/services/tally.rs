@@ -57,6 +57,10 @@ impl Tally {
         (self.counts.iter().map(|(it, count)| (it.oid, *count))).collect()
     }
 
+    pub(super) fn sequences(&self) -> impl Iterator<Item = &Rc<Sequence>> {
+        self.counts.iter().map(|it| &it.0)
+    }
+
     pub fn has_ordered_numbers(&self) -> bool {
         self.counts.iter().any(|it| is_ordered(&it.0))
     }

@@ -117,7 +117,6 @@ impl Pipeline {
 impl Session {
     /// The numbers that a lone `txn` is forecast to use, if `next` is its next statement and will use the first.
     pub fn forecast_numbers(&self, txn: &Templated, next: &Prepared) -> Option<WantedNumbers> {
-        let state = &self.session_state;
         if self.redraws > 0 || !txn.tally.is_empty() {
             return None;
         }
@@ -132,7 +131,7 @@ impl Session {
         if added_rows.is_empty() && first.forecast.is_resting() || !first.is_trusted() {
             return None;
         }
-        let plan = self.engine.ready_plan(next, state, txn.epoch)?;
+        let plan = self.plan_for_fast_path(next, txn.epoch)?;
         Some(WantedNumbers {
             tally: Tally::forecast(&counts, &plan.plan_context.catalog)?,
             epoch: txn.epoch,
@@ -175,6 +174,24 @@ impl Session {
         };
         let coordinator = self.engine.coordinator();
         (state.draw_for((&wanted.tally, wanted.epoch), additions, coordinator)).await
+    }
+
+    /// Whether the epoch has changed since the numbers were found to be wanted.
+    pub fn is_outdated(&self, wanted: &WantedNumbers) -> bool {
+        wanted.epoch != self.engine.coordinator().likely_catalog()
+    }
+
+    /// Whether `pipeline` may commit with the numbers that were drawn for `wanted`. Its commit must confirm the
+    /// definitions under which it drew.
+    pub fn has_numbers_for(&self, pipeline: &Pipeline, wanted: &WantedNumbers) -> bool {
+        let (epoch, draws) = (
+            pipeline.catalog_epoch(),
+            self.session_state.blind_draws.borrow(),
+        );
+        !pipeline.lacks_numbers()
+            && (epoch == wanted.epoch
+                || draws.suit(&pipeline.tally, epoch)
+                || base::planted!("gather-again-in-another-epoch"))
     }
 
     /// To wait for a wave is to wait for a lock.

@@ -353,6 +353,11 @@ impl Seat {
         self.unreported.replace(Some(error));
     }
 
+    /// Does as if its client had asked to cancel.
+    pub fn cancel(&self) {
+        self.cancellation.request.raise();
+    }
+
     pub fn is_cancelled(&self) -> bool {
         self.cancellation.request.is_raised()
             || self.is_expelled()

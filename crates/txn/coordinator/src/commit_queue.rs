@@ -87,6 +87,7 @@ impl Coordinator {
     /// From now on, hands this thread's blind transactions to `commit_queue`.
     pub fn use_commit_queue(&self, commit_queue: CommitQueue) {
         self.use_draw_queue(commit_queue.own.draws);
+        self.0.numbered.crowds.replace(commit_queue.first.crowds);
         let (way_back, mut came_back): (WayBack, _) = mpsc::unbounded_channel();
         let lane = |way_in: WayIn| {
             let way_back = way_back.clone();

@@ -13,6 +13,8 @@ use protocol::{BulkLane, KEEP_ALIVE_EVERY, KeepAlive, Router, ToShard};
 
 use crate::acks::Acks;
 use crate::change_log::LogNumbers;
+use crate::doors::numbered::NumberedDoor;
+use crate::doors::rows::RowDoors;
 use crate::draws::DrawLane;
 use crate::holds::Holds;
 use crate::waves::Waves;
@@ -53,6 +55,8 @@ pub struct Shared {
     /// The blind transactions that are about to go to this thread's commit queue.
     pub jobs: SharedCell<Option<Lanes>>,
     pub(crate) waves: Waves,
+    pub(crate) numbered: Rc<NumberedDoor>,
+    pub(crate) row_doors: RowDoors,
     pub(crate) log_numbers: LogNumbers,
     /// The draws that are about to go to that queue too.
     pub(crate) draw_lane: SharedCell<Option<Rc<DrawLane>>>,
@@ -80,6 +84,8 @@ impl Coordinator {
             plans: SharedCell::default(),
             jobs: SharedCell::default(),
             waves: Waves::default(),
+            numbered: Rc::default(),
+            row_doors: RowDoors::default(),
             log_numbers: LogNumbers::default(),
             draw_lane: SharedCell::default(),
             writers: SharedCell::default(),

@@ -13,7 +13,7 @@ use futures_lite::future::{or, poll_once};
 use types::SqlState;
 
 use super::Connection;
-use super::statement::{interruptible, interruption};
+use super::statement::{cancelled_if_deserted, interruptible, interruption};
 use super::template::{First, Position, Reading};
 use crate::error::Error;
 use crate::socket::Mark;
@@ -92,7 +92,9 @@ impl Connection<'_> {
             }
         };
         let unnamed = end.unnamed_statement.clone();
-        let outcome = self.session.commit_pipeline(pipeline, unnamed).await;
+        let commit = self.session.commit_pipeline(pipeline, unnamed);
+        let watch = (&self.service.host, &self.seat, &mut *self.input);
+        let outcome = cancelled_if_deserted(commit, Some(watch)).await;
         match (&outcome, began) {
             (PipelineOutcome::Committed(_) | PipelineOutcome::Unknown(..), _) | (_, None) => {
                 self.blind_wait = None;

@@ -1,7 +1,8 @@
 //! Runs one statement, however it was sent, and decides what may interrupt it.
 
-use std::future::pending;
+use std::future::{pending, poll_fn};
 use std::pin::pin;
+use std::task::Poll;
 use std::time::Duration;
 
 use base::{Host, boxed};
@@ -18,6 +19,9 @@ use crate::error::Error;
 use crate::service::{Seat, Service};
 use crate::socket::Input;
 use crate::wire::Direction;
+
+/// A client may send its last transactions and leave, so only a commit that waits for longer is cancelled for that.
+const UNWATCHED_WAIT: Duration = Duration::from_millis(500);
 
 impl Connection<'_> {
     /// Sends all that the statement has to say, but for its tag.
@@ -88,7 +92,12 @@ impl Connection<'_> {
         if self.session.block() == Block::Implicit && self.session.has_deferred_checks() {
             Box::pin(self.check_deferred()).await?;
         }
-        Ok(self.session.commit_implicit_block().await?)
+        let watch = self.session.is_provisional().then_some((
+            &self.service.host,
+            &self.seat,
+            &mut *self.input,
+        ));
+        Ok(cancelled_if_deserted(self.session.commit_implicit_block(), watch).await?)
     }
 
     /// As in PostgreSQL, this can be cancelled, but the statement's timeout no longer counts.
@@ -123,10 +132,14 @@ impl Connection<'_> {
             self.session.least_severity(),
             rows,
         );
+        let is_blind = self.session.is_provisional();
         let completion = {
             let work = pin!(self.session.control(statement, &mut answer));
             match statement {
-                SessionStatement::Commit(_) => work.await?,
+                SessionStatement::Commit(_) => {
+                    let watch = is_blind.then_some((host, &self.seat, &mut *self.input));
+                    cancelled_if_deserted(work, watch).await?
+                }
                 _ if Session::takes_a_snapshot(statement)
                     && !base::planted!("set-past-a-cancel") =>
                 {
@@ -270,6 +283,29 @@ fn ends_work(statement: &Statement) -> bool {
         statement,
         Statement::Session(Commit(_) | Rollback(_) | RollbackTo(_))
     )
+}
+
+/// Runs a blind `commit`, which must not be dropped, and cancels it if it waits for long and its client has left.
+pub fn cancelled_if_deserted<T>(
+    commit: impl Future<Output = T>,
+    watch: Option<(&Host, &Seat, &mut Input)>,
+) -> impl Future<Output = T> {
+    let watching = async {
+        // Nearly every commit ends at its second poll. One that waits is woken before that, to give up its turn.
+        let mut is_first_poll = true;
+        poll_fn(|_| match std::mem::take(&mut is_first_poll) {
+            true => Poll::Pending,
+            false => Poll::Ready(()),
+        })
+        .await;
+        if let Some((host, seat, input)) = watch {
+            Box::pin(host.sleep(UNWATCHED_WAIT)).await;
+            Box::pin(input.closed()).await;
+            seat.cancel();
+        }
+        pending().await
+    };
+    or(commit, watching)
 }
 
 /// Runs `work` until it is stopped, or its client leaves.

@@ -12,9 +12,8 @@
 use base::{HashMap, Key};
 use oracle::CatalogEpoch;
 use protocol::{Backdated, Change};
-use types::Echo;
 
-use crate::write_set::{WriteSet, is_row_lock, takes_a_turn};
+use crate::write_set::{WriteSet, is_addition, is_row_lock, takes_a_turn};
 
 const MAX_CHANGES: usize = 1024;
 
@@ -46,7 +45,7 @@ enum Use {
 impl Use {
     fn of(change: &Change) -> Self {
         match change {
-            Change::Mutate(it, _) if it.echo == Echo::Nothing && it.is_additive() => Self::Addition,
+            _ if is_addition(change) => Self::Addition,
             _ if change.is_key_share() => Self::KeyShare,
             _ => Self::Write,
         }

@@ -106,7 +106,10 @@ impl Coordinator {
         // A batch could deadlock where its client could not. It will be refused, and tried in halves.
         let proxy = match waiter.job.additions.is_batch {
             true => None,
-            false => self.lock_in_order(&rows, waiter.job.answer.closed()).await,
+            false => {
+                let deserted = or(waiter.job.answer.closed(), self.note_if_stalled(&stuck_at));
+                self.lock_in_order(&rows, deserted).await
+            }
         };
         let formed = match proxy {
             Some(proxy) => self.form_wave(proxy, &rows, Some(waiter)).await,
@@ -120,6 +123,16 @@ impl Coordinator {
         if let Some(formed) = formed {
             self.run_wave(formed, || ()).await;
         }
+    }
+
+    /// Lets another escort begin, if the one for `stuck_at` takes long. This never ends.
+    async fn note_if_stalled(&self, stuck_at: &Key) {
+        let (host, waves) = (&self.0.host, &self.0.waves);
+        host.sleep(waves.allow_for_turns(PATIENCE, &self.0.oracle))
+            .await;
+        waves.queue.borrow_mut().note_stalled(stuck_at);
+        self.serve_the_rest();
+        std::future::pending().await
     }
 
     /// Is called whenever a proxy has stopped locking, since it may have left some behind.

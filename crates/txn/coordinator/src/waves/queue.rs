@@ -25,6 +25,8 @@ const HEAT_WAVES: u32 = 16;
 /// How often one is passed over before it is owed an escort. An escort holds rows while it waits, and so has others
 /// passed over. With fewer than this, each escort would bring about the next.
 const MAX_MISSES: u8 = 4;
+/// For the same reason only so many escorts are under way at a time, apart from those that have [stalled](WaveQueue::note_stalled).
+const MAX_ESCORTS: usize = 2;
 
 #[derive(Default)]
 pub struct WaveQueue {
@@ -36,6 +38,8 @@ pub struct WaveQueue {
     anchors: HashSet<Key>,
     /// The rows at which the transactions that now have escorts were stuck. Each row has one escort at a time.
     escorted: HashSet<Key>,
+    /// Those of them whose escorts count towards [`MAX_ESCORTS`].
+    counted: HashSet<Key>,
     /// How often each row has been shared in waves, with the later ones counting for more.
     heat: HashMap<Key, u32>,
 }
@@ -116,7 +120,11 @@ impl WaveQueue {
     /// Takes out those whose escorts can begin now, each with the row that must then be [released](Self::release_escort).
     pub fn take_escorted(&mut self) -> Vec<(Waiter, Key)> {
         let may_begin = |it: &mut Waiter| {
-            (it.stuck_at.as_ref()).is_some_and(|row| self.escorted.insert(row.clone()))
+            (it.stuck_at.as_ref()).is_some_and(|row| {
+                self.counted.len() < MAX_ESCORTS
+                    && self.escorted.insert(row.clone())
+                    && self.counted.insert(row.clone())
+            })
         };
         let taken = self.waiting.extract_if(.., may_begin);
         taken
@@ -126,6 +134,12 @@ impl WaveQueue {
 
     pub fn release_escort(&mut self, row: &Key) {
         self.escorted.remove(row);
+        self.counted.remove(row);
+    }
+
+    /// For an escort that is waiting for some long transaction, and so must not keep others from theirs.
+    pub fn note_stalled(&mut self, row: &Key) {
+        self.counted.remove(row);
     }
 
     /// Takes out the oldest waiters, for a proxy that has the rows `held`. It leaves those for whom another proxy is queueing.

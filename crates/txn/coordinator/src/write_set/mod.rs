@@ -174,10 +174,9 @@ impl WriteSet {
 
     /// The keys of the additions among its first `count` changes, each with that change's place.
     fn additions(&self, count: usize) -> impl Iterator<Item = (usize, &Key)> {
-        let adds = |it: &Change| matches!(it, Change::Mutate(it, _) if it.echo == Echo::Nothing && it.is_additive());
         let changes = self.changes().take(count).enumerate();
         let additions =
-            changes.filter(move |(_, (_, change))| adds(change) && takes_a_turn(change));
+            changes.filter(move |(_, (_, change))| is_addition(change) && takes_a_turn(change));
         additions.map(|(place, (key, _))| (place, key))
     }
 
@@ -341,6 +340,11 @@ pub(crate) fn echo_in(written: Written) -> Option<Bytes> {
         Written::Updated(row) | Written::Replaced(row) | Written::Deleted(row) => Some(row),
         _ => None,
     }
+}
+
+/// Whether it may join an escrow.
+pub(crate) fn is_addition(change: &Change) -> bool {
+    matches!(change, Change::Mutate(it, _) if it.echo == Echo::Nothing && it.is_additive())
 }
 
 pub(crate) fn takes_a_turn(change: &Change) -> bool {

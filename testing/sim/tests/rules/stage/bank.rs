@@ -70,6 +70,34 @@ impl<'a> Bank<'a> {
         Teller::new(self.cluster.connect(0).await.unwrap(), self.ids)
     }
 
+    /// Clients of the two coordinators in turn, whose transactions are at READ COMMITTED.
+    pub async fn crowd(&self, clients: usize) -> Vec<Teller> {
+        let connect = async |place: usize| {
+            let mut teller = Teller::new(self.cluster.connect(place % 2).await.unwrap(), self.ids);
+            let level = "SET default_transaction_isolation = 'read committed'";
+            teller.run(level).await.unwrap();
+            teller
+        };
+        futures_util::future::join_all((0..clients).map(connect)).await
+    }
+
+    /// How many calls of the statements that begin with these words have been off the fast path.
+    pub async fn plain_calls(&self, first_words: &str) -> i64 {
+        self.total_of("calls - fast_path_calls", first_words).await
+    }
+
+    /// How often a transaction has been run again, unseen by its client.
+    pub async fn retries(&self) -> i64 {
+        self.total_of("retries", "").await
+    }
+
+    async fn total_of(&self, figure: &str, first_words: &str) -> i64 {
+        let sum = format!(
+            "SELECT sum({figure})::bigint FROM ledgerline.statements WHERE query LIKE '{first_words}%'"
+        );
+        self.teller().await.run(&sum).await.unwrap().integers()[0][0]
+    }
+
     /// A client of the second coordinator, in a transaction that has taken its snapshot.
     pub async fn reader(&self) -> Teller {
         self.reader_after("BEGIN").await

@@ -14,7 +14,9 @@ use std::time::Duration;
 use base::{Host, Timestamp};
 use catalog::{Oid, Sequence};
 use catalog_store::counter;
-use coordinator::{Additions, CatalogEpoch, Coordinator, Dating, Drawn, Rank, Receipt};
+use coordinator::{
+    Additions, CatalogEpoch, Coordinator, Dating, Drawn, Pass, Rank, Receipt, WriteSetError,
+};
 use futures_util::future::join_all;
 use smallvec::{SmallVec, smallvec};
 use types::sequence::{Position, Run};
@@ -39,6 +41,8 @@ pub struct BlindDraws {
     epoch: Option<CatalogEpoch>,
     /// Present if a template has drawn them all in a wave.
     rank: Option<Rank>,
+    /// Its place among the thread's numbered transactions, which it gives up with its numbers.
+    pass: Option<Rc<Pass>>,
     /// That of the first statement that draws, or else of the running one.
     forecast: Option<Rc<Forecast>>,
     /// The database and the role of that statement.
@@ -75,6 +79,15 @@ impl BlindDraws {
 
     pub fn rank(&self) -> Option<Rank> {
         self.rank
+    }
+
+    /// Lets the next numbered transaction in, once its commit has failed with `error` or has succeeded.
+    pub fn note_outcome(&mut self, error: Option<&WriteSetError>) {
+        if let Some(pass) = self.pass.take().and_then(Rc::into_inner)
+            && matches!(error, None | Some(WriteSetError::Overtaken))
+        {
+            pass.end(error.is_some());
+        }
     }
 
     pub fn forecast(&self) -> Option<&Forecast> {
@@ -202,13 +215,18 @@ impl SessionState {
         self.note_draw(None);
         let shortfall = tally.shortfall(self, epoch);
         let wants = shortfall.iter().map(|(it, count)| (counter(it), *count));
-        let drawn = coordinator
-            .draw_each(wants.collect(), Dating::Recent, additions)
-            .await?;
+        let (drawn, pass) = match tally.has_ordered_numbers() {
+            true => coordinator.draw_in_turn(wants.collect(), additions).await?,
+            false => {
+                let drawing = coordinator.draw_each(wants.collect(), Dating::Recent, additions);
+                (drawing.await?, None)
+            }
+        };
         self.blind_draws.replace_with(|earlier| BlindDraws {
             since: earlier.since,
             epoch: drawn.epoch,
             rank: drawn.rank,
+            pass: pass.map(Rc::new),
             ..BlindDraws::default()
         });
         self.stock_up(shortfall.iter().map(|it| it.0), &drawn);

@@ -217,6 +217,7 @@ impl Session {
         let (engine, state) = (&self.engine, &self.session_state);
         let redraws = std::mem::take(&mut self.redraws);
         state.blind_draws.borrow_mut().answer_to(forecast);
+        state.blind_draws.borrow_mut().note_outcome(error);
         let rank = state.blind_draws.borrow().rank();
         let is_alone = rank.is_some_and(|it| it.is_alone);
         let follows_its_own_wave = std::mem::replace(&mut self.was_alone_in_a_wave, is_alone);

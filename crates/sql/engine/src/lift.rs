@@ -123,6 +123,7 @@ fn first_statement(text: &str) -> Option<Lifted<'_>> {
             {
                 false
             }
+            TokenKind::Symbol if opens_nextval(&lifted.shape) => false,
             TokenKind::Symbol => LEADING_SYMBOLS.contains(&token.as_bytes()[0]),
             TokenKind::Word if stage == Stage::Tail && is_among(token, &SPOILERS) => return None,
             TokenKind::Word => {
@@ -139,6 +140,14 @@ fn first_statement(text: &str) -> Option<Lifted<'_>> {
     }
     lifted.original = &text[..text.len() - rest.len()];
     Some(lifted)
+}
+
+/// Whether `shape` ends in `nextval(`. The sequence's name stays, since a template must know it.
+fn opens_nextval(shape: &str) -> bool {
+    const NAME: &[u8] = b"nextval";
+    let before = shape.strip_suffix('(').unwrap_or("").trim_ascii_end();
+    let word = before.as_bytes().last_chunk::<{ NAME.len() }>();
+    word.is_some_and(|it| it.eq_ignore_ascii_case(NAME))
 }
 
 /// Whether the rest of a SELECT is one call of a user's function, and perhaps its alias.

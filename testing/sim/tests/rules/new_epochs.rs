@@ -41,6 +41,11 @@ async fn rehearse(bank: &Bank<'_>, sql: &str) -> Vec<Teller> {
 fn unrelated_ddl_takes_no_transaction_off_the_fast_path() {
     let transactions = [
         (NUMBERED, "UPDATE"),
+        // It joins waves only if the sequence's name is not lifted with the other literals.
+        (
+            "UPDATE accounts SET balance = balance + 1 WHERE id = bob; INSERT INTO posts VALUES (nextval('posts_id_seq') + 0)",
+            "UPDATE",
+        ),
         (
             "UPDATE accounts SET balance = balance + 1 WHERE id = bob RETURNING balance",
             "UPDATE",

@@ -193,7 +193,12 @@ impl Coordinator {
             }
             Some(missed)
         };
-        let Ok(Some(missed)) = host.timeout(self.step_timeout(), locking).await else {
+        let locked = host.timeout(self.step_timeout(), locking).await;
+        if locked.is_err() && waves.queue.borrow_mut().shrink(members.len()) {
+            waves.queue.borrow_mut().put_back(members);
+            return None;
+        }
+        let Ok(Some(missed)) = locked else {
             self.draw_for_each(members.into_iter().map(|it| it.job).collect());
             return None;
         };
@@ -216,13 +221,20 @@ impl Coordinator {
     async fn run_wave(&self, Formed { proxy, members }: Formed, on_decided: impl FnOnce()) {
         base::rare!("txn: a wave takes a turn at a crowded row");
         let (host, waves, id) = (&self.0.host, &self.0.waves, proxy.id());
-        let wave = waves.begin(id, members.len());
+        let (began, size) = (host.now(), members.len());
+        let wave = waves.begin(id, size);
         host.spawn(self.clone().draw_for(members, Some(id)));
         let mut proxy = Committing::new(&proxy, Commit::of_proxy(id));
         let timeout = self.step_timeout();
         let preparing = host.timeout(timeout, proxy.prepare());
         let gathering = wave.until_none_is(|it| matches!(it, Member::Expected));
         let (action, _some_are_late) = zip(preparing, host.timeout(timeout, gathering)).await;
+        // A few may be late for reasons of their own.
+        if action.is_err() || wave.expected() > size / 4 {
+            waves.queue.borrow_mut().shrink(size);
+        } else if host.now() - began < timeout / 2 {
+            waves.queue.borrow_mut().grow();
+        }
         wave.proceed(matches!(action, Ok(Ok(Action::Lend))).then(|| proxy.commit.loan()));
         let deciding = wave.until_none_is(|it| matches!(it, Member::Deciding));
         let _or_they_are_aborted = host.timeout(timeout, deciding).await;

@@ -144,6 +144,12 @@ impl Wave {
         std::mem::replace(&mut self.members.borrow_mut()[place], member)
     }
 
+    /// How many members have neither prepared nor left.
+    pub(crate) fn expected(&self) -> usize {
+        let members = self.members.borrow();
+        (members.iter().filter(|it| matches!(it, Member::Expected))).count()
+    }
+
     pub(crate) async fn until_none_is(&self, is_awaited: fn(&Member) -> bool) {
         (self
             .changed

@@ -18,6 +18,8 @@ use super::crowds::SharedCrowds;
 use crate::draws::Job;
 
 const MAX_MEMBERS: usize = 1024;
+/// A wave of no more than this is not slow for its size.
+const MIN_MEMBERS: usize = 16;
 /// A wave takes no further member once theirs have added to so many rows, counting each time.
 const MAX_ADDITIONS: usize = 4096;
 /// About how many waves a row's heat lasts.
@@ -42,6 +44,8 @@ pub struct WaveQueue {
     counted: HashSet<Key>,
     /// How often each row has been shared in waves, with the later ones counting for more.
     heat: HashMap<Key, u32>,
+    /// Present while waves must be smaller than [`MAX_MEMBERS`] to finish their steps in time.
+    reduced_size: Option<usize>,
 }
 
 pub struct Waiter {
@@ -146,9 +150,10 @@ impl WaveQueue {
     pub fn take_candidates(&mut self, held: &[Key]) -> Vec<Waiter> {
         self.waiting.retain(|it| !it.job.is_abandoned());
         let (mut members, mut additions) = (0, 0);
+        let size = self.reduced_size.unwrap_or(MAX_MEMBERS);
         let is_anothers = |row: &Key| self.anchors.contains(row) && !held.contains(row);
         let is_taken = |it: &mut Waiter| {
-            let has_room = members < MAX_MEMBERS && additions < MAX_ADDITIONS;
+            let has_room = members < size && additions < MAX_ADDITIONS;
             let is_taken = has_room && !it.rows().iter().any(is_anothers);
             if is_taken {
                 (members, additions) = (members + 1, additions + it.rows().len());
@@ -184,6 +189,29 @@ impl WaveQueue {
             }
             self.waiting.push(waiter);
         }
+        self.waiting.sort_by_key(|it| it.arrival);
+    }
+
+    /// For a wave of `members` that has run out of time. Each of them has wasted its work, and would again in
+    /// one as large. Returns whether the next will be smaller.
+    pub fn shrink(&mut self, members: usize) -> bool {
+        let may_shrink = members > MIN_MEMBERS && !base::planted!("keep-waves-large");
+        if may_shrink {
+            base::rare!("txn: waves become smaller");
+            self.reduced_size = Some(MIN_MEMBERS.max(members / 2));
+        }
+        may_shrink
+    }
+
+    /// For a wave that has had time to spare.
+    pub fn grow(&mut self) {
+        let grown = self.reduced_size.map(|it| it + it / 8);
+        self.reduced_size = grown.filter(|it| *it < MAX_MEMBERS);
+    }
+
+    /// For `candidates` whose proxy has given up. They keep their places.
+    pub fn put_back(&mut self, candidates: Vec<Waiter>) {
+        self.waiting.extend(candidates);
         self.waiting.sort_by_key(|it| it.arrival);
     }
 

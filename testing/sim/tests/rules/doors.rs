@@ -125,27 +125,18 @@ fn few_numbered_transfers_draw_in_vain_however_many_clients_send_them() {
 /// The machines are so slow that a wave of all who are waiting would run out of time before any had prepared.
 #[test]
 fn waves_that_are_too_large_to_finish_in_time_become_smaller() {
-    let var = |name: &str| std::env::var(name).unwrap().parse::<u64>().unwrap();
-    let clients = var("CLIENTS") as usize;
     tell_catching(&["keep-waves-large"], async |bank| {
         let table = "CREATE TABLE posts (id serial PRIMARY KEY)";
         bank.teller().await.run(table).await.unwrap();
         let post = "UPDATE accounts SET balance = balance + 1 WHERE id = bob; INSERT INTO posts DEFAULT VALUES";
-        let mut crowd = crowd_for(bank, clients, post, MILLISECOND).await;
+        let mut crowd = crowd_for(bank, 400, post, MILLISECOND).await;
         run_once(&mut crowd, post).await;
         let before = bank.plain_calls("UPDATE").await;
         bank.sim.set_computing(Computing {
-            longest_poll: Duration::from_micros(var("POLL")),
-            unit_of_effort: Duration::from_nanos(var("UNIT")),
+            longest_poll: Duration::ZERO,
+            unit_of_effort: Duration::from_nanos(1500),
         });
-        let began = bank.sim.now();
         run_once(&mut crowd, post).await;
-        println!(
-            "TOOK {:?} plain {} retries {}",
-            bank.sim.now() - began,
-            bank.plain_calls("UPDATE").await - before,
-            bank.retries().await
-        );
         assert_eq!(bank.plain_calls("UPDATE").await, before);
     });
 }

@@ -464,12 +464,15 @@ impl Session {
         Ok(())
     }
 
-    /// A blind commit that waits this long is run again in the ordinary way, in which it can time out.
+    /// Blind tries take a quarter of its timeout at most. It is then run in the ordinary way, in which it can time out.
     fn blind_timeouts(&self) -> Timeouts {
         let timeouts = self.session_state.variables.timeouts();
         let shortest = timeouts.statement.into_iter().chain(timeouts.lock).min();
+        let may_try_again = shortest.is_none_or(|it| it >= speculation::TIME_FOR_BLIND_RETRIES);
+        let tries = 1 + u32::from(may_try_again) * speculation::MAX_BLIND_RETRIES;
         Timeouts {
-            at_most: shortest.map(|timeout| timeout / 4),
+            at_most: shortest.map(|timeout| timeout / 4 / tries),
+            may_try_again,
             cancel: self.cancel.clone(),
         }
     }

@@ -25,7 +25,9 @@ use crate::{CommandTag, Engine, Failure, Invocation, RowSink, SessionState};
 /// How often a transaction that has timed out is tried blind again. Run in the ordinary way
 /// it needs its rows to itself, which holds up all additions to them, so that more time
 /// out. But only in that way does it keep its place in a queue for as long as it takes.
-const MAX_BLIND_RETRIES: u32 = 3;
+pub(super) const MAX_BLIND_RETRIES: u32 = 3;
+/// A session with a shorter timeout than this has only one blind try.
+pub(super) const TIME_FOR_BLIND_RETRIES: Duration = Duration::from_secs(16);
 /// How often one is tried blind again whose locks could not be backdated.
 pub(super) const MAX_BACKDATING_RETRIES: u32 = 2;
 /// The longest that it waits before such a try.
@@ -210,8 +212,8 @@ impl SpeculationState {
         backdate_as_a_snapshot_would(&mut write_set, session_state);
         session_state.draft.borrow_mut().end();
         let (answers, retries) = (&bet.answers, bet.retries);
-        let has_timeout = timeouts.at_most.is_some();
-        let began = has_timeout.then(|| engine.host().now());
+        let may_try_again = timeouts.may_try_again;
+        let began = timeouts.at_most.map(|_| engine.host().now());
         let outcome = match write_set.rounds() {
             // Only a commit would confirm the schema.
             0 => Err(WriteSetError::Mispredicted),
@@ -250,7 +252,7 @@ impl SpeculationState {
                 }
             }
             Err(error) => {
-                let retries = (!has_timeout).then_some(retries);
+                let retries = may_try_again.then_some(retries);
                 let uses = session_state.sequences.borrow().uses();
                 let has_numbers = has_drawn || uses != bet.sequence_uses;
                 Self::after(error, answers, &bet.track_record, retries, has_numbers)

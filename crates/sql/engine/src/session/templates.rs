@@ -312,7 +312,7 @@ impl Session {
         }
         (pipeline.audited.iter()).for_each(|entry| self.session_state.audit(entry));
         let (write_set, timeouts) = (pipeline.batch.into_write_set(), self.blind_timeouts());
-        let (is_batch, has_timeout) = (write_set.is_batch(), timeouts.at_most.is_some());
+        let (is_batch, may_try_again) = (write_set.is_batch(), timeouts.may_try_again);
         let mut transactions = pipeline.calls.chunk_by(|_, next| !next.is_first);
         self.count(transactions.next().unwrap_or_default(), &pipeline.original);
         let has_drawn = !self.session_state.blind_draws.borrow().is_empty();
@@ -352,7 +352,7 @@ impl Session {
                     return PipelineOutcome::Refused;
                 }
                 pipeline.track_record.note_try();
-                let retries = (!has_timeout).then_some(self.speculation_state.retries());
+                let retries = may_try_again.then_some(self.speculation_state.retries());
                 let (answers, record) = (&pipeline.answers, &pipeline.track_record);
                 let has_numbers = has_drawn || !pipeline.tally.is_empty();
                 let next = SpeculationState::after(error, answers, record, retries, has_numbers);

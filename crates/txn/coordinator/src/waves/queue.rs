@@ -149,13 +149,16 @@ impl WaveQueue {
     /// Takes out the oldest waiters, for a proxy that has the rows `held`. It leaves those for whom another proxy is queueing.
     pub fn take_candidates(&mut self, held: &[Key]) -> Vec<Waiter> {
         self.waiting.retain(|it| !it.job.is_abandoned());
-        let (mut members, mut additions) = (0, 0);
+        let (mut members, mut stuck, mut additions) = (0, 0, 0);
         let size = self.reduced_size.unwrap_or(MAX_MEMBERS);
         let is_anothers = |row: &Key| self.anchors.contains(row) && !held.contains(row);
         let is_taken = |it: &mut Waiter| {
             let has_room = members < size && additions < MAX_ADDITIONS;
+            // Those who await escorts are the oldest, and behind one long transaction they could fill every wave.
+            let has_room = has_room && (it.stuck_at.is_none() || stuck < size / 4);
             let is_taken = has_room && !it.rows().iter().any(is_anothers);
             if is_taken {
+                stuck += usize::from(it.stuck_at.is_some());
                 (members, additions) = (members + 1, additions + it.rows().len());
             }
             is_taken

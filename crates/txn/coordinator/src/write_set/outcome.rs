@@ -12,6 +12,8 @@ use crate::{CancelFlag, TxnError};
 /// How long a blind transaction may wait to prepare. Nothing interrupts its decision.
 pub struct Timeouts {
     pub at_most: Option<Duration>,
+    /// Whether its session has time for further tries, if this one times out.
+    pub may_try_again: bool,
     pub cancel: Arc<CancelFlag>,
 }
 

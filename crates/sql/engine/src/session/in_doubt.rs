@@ -83,6 +83,7 @@ impl SessionState {
             arrival: _,
             stores_in_use: _,
             has_read_clock: _,
+            replanning: _,
             shield: _,
             // These are fixed at login.
             login: _,

@@ -69,6 +69,14 @@ def a_crowd_of_idempotent_transfers_keeps_the_rate_of_a_few(db: Cluster) -> None
     expect(crowd > 0.7 * few, f"16 clients made {few} a second, and 2,000 made {crowd}")
 
 
+@case("hang", control=False, coordinators=3, alone=True)
+def a_whole_pool_that_pays_one_merchant_keeps_the_rate_of_a_few(db: Cluster) -> None:
+    """Additions wait at no door. This does not fail every time."""
+    load(db, 400_000)
+    few, pool = (rate_of(transfers(db, f"--style pipelined --skew merchant --clients {clients}", 16)[8:]) for clients in (600, 12_000))
+    expect(pool > 0.8 * few, "the pool made less than four fifths of the rate of 600 clients")
+
+
 @case("promise", control=False)
 def a_transfer_that_adds_to_one_row_twice_stays_on_the_fast_path(db: Cluster) -> None:
     """`WriteSet::add_round` (txn/coordinator/src/write_set/mod.rs) takes one change to each row."""

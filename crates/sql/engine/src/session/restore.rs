@@ -218,7 +218,7 @@ impl SessionState {
             sequences,
             draws,
             blind_draws,
-            replanning,
+            replanning: _,
             deferred: _,
             draft: _,
             watches: _,
@@ -276,7 +276,6 @@ impl SessionState {
                 variables.roll_back();
                 draws.take();
                 blind_draws.take();
-                replanning.end();
             }
         }
     }
@@ -320,6 +319,9 @@ impl SessionState {
                 self.listener.roll_back();
                 self.watches.borrow_mut().clear();
             }
+        }
+        if let Undo::Rollback = undo {
+            self.replanning.end();
         }
         if let Undo::RetryTransaction(checkpoint, _) = undo {
             self.deferred.replace(checkpoint.deferred.clone());

@@ -9,10 +9,12 @@ use crate::{ClusterStatus, NodeStatus, Standing};
 const MAX_NAMED: usize = 8;
 
 impl ClusterStatus {
-    /// The next cluster version, if any node supports it.
+    /// The newest cluster version that any node supports, unless that is in force already.
     pub fn offered_version(&self) -> Option<ClusterVersion> {
-        let next = ClusterVersion(self.cluster_version?.0.checked_add(1)?);
-        self.admitted().any(|it| it.supports(next)).then_some(next)
+        let newest = (self.admitted().filter_map(|it| it.versions))
+            .map(|it| it.newest)
+            .max()?;
+        (newest > self.cluster_version?).then_some(newest)
     }
 
     /// Says which nodes stand in the way of `version`, if any does.

@@ -15,7 +15,7 @@ use super::{SOME_COMMITS, under_load_on};
 use crate::stage::{MILLISECOND, SECOND, prove};
 
 const NEW: VersionRange = VersionRange::THIS_BUILD;
-const OLD: VersionRange = VersionRange::new(NEW.oldest.0, NEW.oldest.0);
+const OLD: VersionRange = VersionRange::new(NEW.oldest.0, NEW.newest.0 - 1);
 
 fn founded_by_the_last_release() -> Layout {
     let mut layout = Layout::default();
@@ -85,7 +85,8 @@ fn a_cluster_serves_while_it_is_upgraded_taken_back_upgraded_again_and_finalized
 
 #[test]
 fn no_row_is_marked_until_an_upgrade_is_finalized() {
-    let mut layout = founded_by_the_last_release();
+    let mut layout = Layout::default();
+    layout.settings.placement.versions = VersionRange::new(7, 7);
     layout.settings.oracle.carried_bytes_per_second = oracle::CARRIED_BYTES_PER_SECOND;
     under_load_on(&layout, &[], async |_, trial| {
         let (cluster, marks) = (&trial.cluster, Rc::new(Cell::new(0)));
@@ -101,7 +102,8 @@ fn no_row_is_marked_until_an_upgrade_is_finalized() {
         }
         trial.await_commits(SOME_COMMITS).await;
         assert_eq!(marks.get(), 0);
-        cluster.admin().finalize().await.unwrap();
+        let finalized = cluster.admin().finalize().await;
+        assert_eq!(finalized, Ok(Finalized::Raised(NEW.newest)));
         trial.await_commits(SOME_COMMITS).await;
         assert!(marks.get() > 0);
     });

@@ -4,15 +4,18 @@
 //! only once it is complete and agreed to.
 //!
 //! A stored row may bear any name that an enum's label has had, and no catalog can be read during a recovery. So
-//! each line also has its labels' ranks, by which they are [renamed](DiscardFile::rename_labels) afterwards.
+//! each line also has its labels' ranks, by which they are [renamed](DiscardFile::add_names) afterwards.
+//! Its table is named then too. The recovery may take its storage out of the catalog, so the catalog's own
+//! discarded rows are kept for that.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use base::{HashMap, Timestamp};
-use node::{Archive, Discard, Fate};
+use base::{Key, TableId, Timestamp};
+use bytes::Bytes;
+use node::{Archive, Discard, Fate, Names};
 use oracle::Calendar;
 use serde_json::{Value, json};
 
@@ -25,7 +28,7 @@ pub struct DiscardFile {
     /// Made only once there is something to list.
     draft: Option<Draft>,
     is_finished: bool,
-    has_labels: bool,
+    definitions: Vec<(Key, Bytes)>,
 }
 
 struct Draft {
@@ -44,17 +47,17 @@ impl DiscardFile {
             calendar,
             draft,
             is_finished,
-            has_labels: false,
+            definitions: Vec::new(),
         }
     }
 
-    /// Whether it has been written, and has any value of an enum.
-    pub fn has_labels(&self) -> bool {
-        self.is_finished && self.has_labels
+    /// The catalog's rows that it lists. `None` if it has not been written.
+    pub fn definitions(&self) -> Option<&[(Key, Bytes)]> {
+        self.is_finished.then_some(&self.definitions)
     }
 
-    /// Gives each label the name that `names` has for its rank. The file is replaced in one step.
-    pub fn rename_labels(&self, names: &HashMap<i64, String>) -> io::Result<()> {
+    /// Names each line's table and labels. The file is replaced in one step.
+    pub fn add_names(&self, names: &Names) -> io::Result<()> {
         let folder = folder_of(&self.path);
         let draft = tempfile::Builder::new()
             .suffix(".partial")
@@ -62,10 +65,10 @@ impl DiscardFile {
         let mut draft = BufWriter::new(draft);
         for text in BufReader::new(File::open(&self.path)?).lines() {
             let text = text?;
-            match renamed(serde_json::from_str(&text)?, names) {
-                Some(line) => writeln!(draft, "{line}")?,
-                None => writeln!(draft, "{text}")?,
-            }
+            let mut line = serde_json::from_str(&text)?;
+            name_relation(&mut line, names);
+            rename_labels(&mut line, names);
+            writeln!(draft, "{line}")?;
         }
         let draft = draft.into_inner()?;
         draft.as_file().sync_all()?;
@@ -95,6 +98,7 @@ impl Drop for Draft {
 impl Archive for DiscardFile {
     fn begin(&mut self, cut: Option<Timestamp>, whole_through: Timestamp) -> io::Result<()> {
         self.draft = None;
+        self.definitions.clear();
         if std::mem::take(&mut self.is_finished) {
             fs::remove_file(&self.path)?;
         }
@@ -120,7 +124,10 @@ impl Archive for DiscardFile {
             let is_whole = matches!(discard.fate, Fate::Committed(at) if at <= draft.whole_through);
             let mut line = line(&discard, &self.calendar);
             line["whole"] = is_whole.into();
-            self.has_labels |= line.get("ranks").is_some();
+            if discard.key.table() == TableId::DEFINITIONS {
+                let rows = discard.after.into_iter().chain(discard.before);
+                (self.definitions).extend(rows.map(|row| (discard.key.clone(), row)));
+            }
             writeln!(draft.file, "{line}")?;
             draft.changes += 1;
             draft.whole += usize::from(is_whole);
@@ -208,16 +215,28 @@ fn line(discard: &Discard, calendar: &Calendar) -> Value {
     line
 }
 
-/// `line` with the `names` of its labels. `None` if it has no labels.
-fn renamed(mut line: Value, names: &HashMap<i64, String>) -> Option<Value> {
+/// Returns `None` if the line is of no relation that `names` has.
+fn name_relation(line: &mut Value, names: &Names) -> Option<()> {
+    let name = names.relation(TableId(line.get("relfilenode")?.as_u64()?))?;
+    line["database"] = name.database.into();
+    line["schema"] = name.schema.into();
+    line["table"] = name.table.into();
+    if let Some(index) = name.index {
+        line["index"] = index.into();
+    }
+    Some(())
+}
+
+/// Returns `None` if the line has no labels.
+fn rename_labels(line: &mut Value, names: &Names) -> Option<()> {
     for (side, ranks) in line.get("ranks")?.as_object()?.clone() {
         for (column, rank) in ranks.as_object()? {
-            if let Some(name) = names.get(&rank.as_str()?.parse().ok()?) {
-                line[&side][column.parse::<usize>().ok()? - 1] = name.as_str().into();
+            if let Some(name) = names.label(rank.as_str()?.parse().ok()?) {
+                line[&side][column.parse::<usize>().ok()? - 1] = name.into();
             }
         }
     }
-    Some(line)
+    Some(())
 }
 
 /// Each as PostgreSQL would print it. A row that cannot be read is kept as it is stored.

@@ -42,8 +42,9 @@ Timestamps will go on a minute above the latest that any shard has used.
 Commits that only lost nodes had may be gone without a trace.";
 const MAP_LOSSES: &str = "\
 The map will be the newest that any running node has, in memory or on its disk.";
-const OLD_LABELS: &str = "\
-warning: the file of discarded commits could not be given the present names of enums' labels
+const NO_NAMES: &str = "\
+warning: the file of discarded commits could not be given the present names of tables and of enums' labels
+look up each \"relfilenode\" in pg_class
 a label that has ever been renamed may have an old name there: compare labels by their \"ranks\"";
 /// How long the cluster may take to serve its catalog once a recovery has ended.
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(30);
@@ -86,7 +87,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             false => Later::Discard(&mut file),
         };
         let done = admin.recover(later, confirm).await;
-        rename_labels(&file, &admin).await?;
+        add_names(&file, &admin).await?;
         // An earlier run may have been killed before it could say so.
         if let Err(RecoverError::NothingLost | RecoverError::NotNeeded(_)) = done
             && let Some((loss, ended)) = admin.last_loss().await
@@ -155,14 +156,14 @@ fn describe_no_known_loss(unproven_after: Option<Timestamp>, calendar: &Calendar
 }
 
 /// Only warns if it cannot, since the recovery itself has ended.
-async fn rename_labels(file: &DiscardFile, admin: &Admin) -> anyhow::Result<()> {
-    if !file.has_labels() {
+async fn add_names(file: &DiscardFile, admin: &Admin) -> anyhow::Result<()> {
+    let Some(definitions) = file.definitions() else {
         return Ok(());
-    }
+    };
     let read = async {
         loop {
             if let Ok(cluster) = admin.access().await
-                && let Some(names) = cluster.label_names().await
+                && let Some(names) = cluster.names(definitions).await
             {
                 return names;
             }
@@ -170,8 +171,8 @@ async fn rename_labels(file: &DiscardFile, admin: &Admin) -> anyhow::Result<()> 
         }
     };
     let names = tokio::time::timeout(CATALOG_TIMEOUT, read).await;
-    if !names.is_ok_and(|names| file.rename_labels(&names).is_ok()) {
-        say(OLD_LABELS)?;
+    if !names.is_ok_and(|names| file.add_names(&names).is_ok()) {
+        say(NO_NAMES)?;
     }
     Ok(())
 }

@@ -49,6 +49,7 @@ pub use admin::{
 pub use assembly::{Node, start};
 pub use budget::{Budget, Share};
 pub use config::{Config, Settings, StartError};
+pub use engine::Names;
 pub use front::{ClientKind, Front, Headcount};
 pub use older_cluster::{OlderCluster, refuse_older_cluster};
 pub use oracle::CarriedStatistics;

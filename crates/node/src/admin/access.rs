@@ -46,10 +46,11 @@ impl Access {
         Ok(survey.status().room)
     }
 
-    /// The name that each label of an enum now has, by its rank. `None` if the catalog cannot be read just now.
-    pub async fn label_names(&self) -> Option<base::HashMap<i64, String>> {
+    /// The present names of labels and relations, and of those that only the `discarded` rows of the catalog define.
+    /// `None` if the catalog cannot be read just now.
+    pub async fn names(&self, discarded: &[(base::Key, bytes::Bytes)]) -> Option<engine::Names> {
         let txn = self.coordinator.begin().await.ok()?;
-        engine::label_names(&txn.reader()).await.ok()
+        engine::Names::read(&txn.reader(), discarded).await.ok()
     }
 
     /// What forced recoveries have decided, up to that of `generation` at least.

@@ -44,7 +44,7 @@ mod variables;
 
 pub use binder::{Description, ResultColumn};
 pub use catalog::{POSTGRES_VERSION, Role, Verifier};
-pub use catalog_store::{Image, Outlook, Shield, label_names, reclaim_dropped_storage};
+pub use catalog_store::{Image, Names, Outlook, Shield, reclaim_dropped_storage};
 pub use engine::{Engine, Settings, have_one_shape};
 pub use execute::{LateRows, Loader, MAX_BATCH_BYTES, MAX_BATCH_RUNS, Unexpected};
 pub use failure::{Cause, Failure, own_up_to_a_commit};

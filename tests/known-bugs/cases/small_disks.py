@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from rig import Cluster, Session, case, expect
+from steps import insist
 
 
 def move_to_small_disks(db):
@@ -109,3 +110,32 @@ def compactions_do_not_fill_a_disk_that_has_less_free_than_its_store_takes(db: C
             db.restart(name).check_returncode()
         time.sleep(15)
     expect(session("SELECT count(*) FROM t") == [(rows // 100 * 94,)], "rows were lost")
+
+
+@case("crash", control=False, data_nodes=4, coordinators=1, seconds=400, alone=True)
+def recover_fills_no_disk_as_it_takes_changes_back(db: Cluster) -> None:
+    """The cluster is full. While data-3 is away, rows are deleted in batches to make room, and `recover` discards that."""
+    move_to_small_disks(db)
+    session, others = db.session(), ["data-1", "data-2", "data-4"]
+    session("CREATE TABLE t (id int PRIMARY KEY, body text)")
+    body = "(SELECT string_agg(md5(id::text || n), '') FROM generate_series(1, 30) n)"
+    for first in range(0, 1000000, 5000):
+        if session.error(f"INSERT INTO t SELECT id, {body} FROM generate_series({first}, {first + 4999}) id") == "53100":
+            break
+    [(rows,)] = session("SELECT count(*) FROM t")
+    time.sleep(1.5)
+    db.kill("data-3")
+    time.sleep(1)
+    for first in range(0, rows, 5000):
+        if session.error(f"DELETE FROM t WHERE id BETWEEN {first} AND {first + 4999}") == "53100":
+            break
+    time.sleep(1.5)
+    survivor = min(others, key=lambda name: free_mib(db.folder / name))
+    db.kill(*(name for name in others if name != survivor))
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        db.command("local", "restart", "data-3", timeout=4)
+    db.pids["data-3"] = next(node["pid"] for node in db.nodes() if node["name"] == "data-3")
+    time.sleep(2)
+    done = db.command("recover", "--yes", timeout=180)
+    expect(not done.returncode, f"recover said {done.stderr}")
+    expect(insist(db, "SELECT count(*) FROM t") == [(rows,)], "the table is not as it was")

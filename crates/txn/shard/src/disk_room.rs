@@ -40,7 +40,7 @@ impl Command {
             Self::Undo(_) => DiskRoom::Granted,
             // These carry another command, which has got its room.
             Self::Piece | Self::JoinPieces { .. } => DiskRoom::Granted,
-            // A recovery takes out at least as much as it puts back, and nothing is served until it ends.
+            // Nothing is served until a recovery ends. It frees room only at a later compaction, so it can fill a disk: see the known issues.
             Self::RollBack(_) => DiskRoom::Exempt,
             Self::Lease(_)
             | Self::Decide(..)

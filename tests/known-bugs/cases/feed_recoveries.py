@@ -11,6 +11,7 @@ from rig import case, expect
 from steps import CHANGES, insist, must, recover_from_a_copy_that_missed
 
 ACKNOWLEDGE = "SELECT pg_replication_slot_advance(slot_name, confirmed_flush_lsn) FROM pg_replication_slots"
+PEEK = "SELECT lsn::text, data FROM pg_logical_slot_peek_changes('books', NULL, NULL)"
 
 
 @contextlib.contextmanager
@@ -84,3 +85,34 @@ def a_feed_that_has_sent_a_lost_commit_ends_though_the_oracles_were_recovered_wi
         process.communicate(timeout=30)
     error = resume(db, reached)
     expect("recover" in error and "2" not in given(db), f"the consumer has payments {given(db)}, and its error is: {error}")
+
+
+def peek_at_a_payment_that_is_then_discarded(db):
+    """Returns the LSN of its commit."""
+    create_a_slot(db)
+    peeked = []
+    recover_from_a_copy_that_missed(db, lambda: (pay(db, 1), peeked.extend(insist(db, PEEK))))
+    pay(db, 2)
+    return peeked[-1][0]
+
+
+@case("wrong", control=False)
+def a_slot_still_tells_of_discarded_commits_after_an_advance_that_failed(db):
+    peek_at_a_payment_that_is_then_discarded(db)
+    session = db.session()
+    expect(session.error("BEGIN", ACKNOWLEDGE, "SELECT 1 / 0") == "22012", "set-up: the transaction did not fail as planned")
+    session("ROLLBACK")
+    time.sleep(1.5)
+    expect(session.error(PEEK) == "55000", "no advance has committed, and the consumer reads on with no error")
+
+
+@case("wrong", control=False)
+def a_consumers_routine_advance_neither_hides_a_loss_nor_destroys_its_slot(db):
+    discarded, session = peek_at_a_payment_that_is_then_discarded(db), db.session()
+    advance = "SELECT pg_replication_slot_advance('books', {})".format
+    codes = [session.error(it) for it in (advance(f"'{discarded}'"), advance("pg_current_wal_lsn()"), PEEK)]
+    expect(codes == ["55000"] * 3, f"two advances and a peek got {codes}")
+    session(ACKNOWLEDGE)
+    expect(session.error(advance(f"'{discarded}'")) == "55000", "the slot was advanced to a discarded commit")
+    changes = re.findall(r"id\[integer\]:(\d+)", str(session(PEEK)))
+    expect(changes == ["2"], f"once the loss is acknowledged, the slot gives payments {changes}")

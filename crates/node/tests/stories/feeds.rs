@@ -9,6 +9,9 @@ use crate::cluster::{Cluster, DATA, ORACLES, integers, tell, tell_catching};
 use crate::last_copy::{RESOLVING, add_to_every_row, fill, recover};
 use crate::whole_books::{fill_two_shards, leave_the_third_behind, lose_the_other_two, now, run};
 
+const ACKNOWLEDGE: &str =
+    "SELECT pg_replication_slot_advance(slot_name, confirmed_flush_lsn) FROM pg_replication_slots";
+
 async fn open(cluster: &Cluster<'_>, from: u64) -> Result<Feed<Stream>, Error> {
     let connection = cluster.connect_for_replication().await;
     connection.into_feed("s", from, "p").await
@@ -25,8 +28,7 @@ async fn set_up(cluster: &Cluster<'_>) -> (Vec<&'static str>, u64) {
 }
 
 async fn acknowledge_the_loss(cluster: &Cluster<'_>) {
-    let advance = "SELECT pg_replication_slot_advance(slot_name, confirmed_flush_lsn) FROM pg_replication_slots";
-    run(cluster, advance).await;
+    run(cluster, ACKNOWLEDGE).await;
 }
 
 async fn assert_refused(cluster: &Cluster<'_>, from: u64, reason: &str) {
@@ -70,6 +72,87 @@ fn a_consumer_that_was_given_a_discarded_commit_is_refused() {
         assert_refused(cluster, end, "this consumer had gone past").await;
         let resumed = transaction(&mut open(cluster, start).await.unwrap()).await;
         assert_eq!(resumed.unwrap().0, ["7"; 20]);
+    });
+}
+
+/// Returns the LSN of a commit that a recovery has discarded, and a later LSN.
+async fn discard_a_commit_that_was_given(cluster: &Cluster<'_>) -> [u64; 2] {
+    let (lost, _) = set_up(cluster).await;
+    add_to_every_row(cluster).await;
+    let mut feed = open(cluster, 0).await.unwrap();
+    let (_, end) = transaction(&mut feed).await.unwrap();
+    lose_the_other_two(cluster, &lost);
+    cluster.settled().await;
+    recover(cluster).await;
+    run(cluster, "UPDATE t SET n = 7").await;
+    [end, 2 * now(cluster).await.0 + 1]
+}
+
+fn literal(lsn: u64) -> String {
+    format!("'{:X}/{:X}'", lsn >> 32, lsn as u32)
+}
+
+fn advance(to: u64) -> String {
+    format!("SELECT pg_replication_slot_advance('s', {})", literal(to))
+}
+
+#[test]
+fn only_a_committed_advance_that_moves_nothing_acknowledges_a_loss() {
+    let bugs = [
+        "acknowledge-a-loss-before-the-commit",
+        "acknowledge-a-loss-by-any-advance",
+    ];
+    tell_catching(&bugs, async |cluster| {
+        let lsns = discard_a_commit_that_was_given(cluster).await;
+        let mut session = cluster.connect().await;
+        for lsn in lsns {
+            let refusal = session.query(&advance(lsn)).await.unwrap_err();
+            assert!(
+                refusal.to_string().contains("before `ledgerline recover`"),
+                "{refusal}"
+            );
+        }
+        for ending in ["SELECT 1 / 0", "ROLLBACK", "ROLLBACK TO a; COMMIT"] {
+            let attempt = format!("BEGIN; SAVEPOINT a; {ACKNOWLEDGE}");
+            session.query(&attempt).await.unwrap();
+            cluster.sim.sleep(RESOLVING).await;
+            assert_eq!(session.query(ending).await.is_err(), ending.contains('/'));
+            session.query("ROLLBACK").await.unwrap();
+            cluster.sim.sleep(RESOLVING).await;
+        }
+        assert_refused(cluster, 0, "before `ledgerline recover`").await;
+        run(cluster, &format!("BEGIN; {ACKNOWLEDGE}; COMMIT")).await;
+        let resumed = transaction(&mut open(cluster, 0).await.unwrap()).await;
+        assert_eq!(resumed.unwrap().0, ["7"; 20]);
+    });
+}
+
+/// The consumer names the LSN in an advance, as the limit of a read, and in a confirmation.
+#[test]
+fn the_lsn_of_a_discarded_commit_never_invalidates_a_slot() {
+    tell_catching(&["move-a-slot-into-a-gap"], async |cluster| {
+        let [discarded, _] = discard_a_commit_that_was_given(cluster).await;
+        acknowledge_the_loss(cluster).await;
+        let mut session = cluster.connect().await;
+        let refusal = session.query(&advance(discarded)).await.unwrap_err();
+        assert!(refusal.to_string().contains("had gone past"), "{refusal}");
+        let take = format!(
+            "SELECT count(*) FROM pg_logical_slot_get_binary_changes('s', {}, NULL, \
+             'proto_version', '1', 'publication_names', 'p')",
+            literal(discarded)
+        );
+        assert_eq!(integers(&mut session, &take).await, [0]);
+        for _ in 0..2 {
+            let mut feed = open(cluster, 0).await.unwrap();
+            assert_eq!(transaction(&mut feed).await.unwrap().0, ["7"; 20]);
+            feed.confirm(discarded).unwrap();
+            let more = cluster
+                .sim
+                .host()
+                .timeout(RESOLVING, transaction(&mut feed))
+                .await;
+            assert!(more.is_err());
+        }
     });
 }
 

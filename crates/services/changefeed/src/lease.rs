@@ -5,20 +5,24 @@
 //!
 //! A recovery takes a slot back too, so nothing in the cluster can tell what its consumer was given. Nor can
 //! the LSN that a consumer names, which only says where to resend from. So after a recovery that may have lost
-//! commits, a slot gives nothing until somebody has advanced it, and a lease from before is never saved.
+//! commits, a slot gives nothing until somebody has acknowledged the loss, and a lease from before is never saved.
+//!
+//! The acknowledgement is an advance to where the slot already is, and is stored only by its transaction's commit.
+//! Any other advance may be a consumer's routine, and is refused as a read is.
 
-use std::cell::{Cell, RefCell, RefMut};
+use std::cell::{Cell, OnceCell, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
 
 use base::{Generation, Signal, Timestamp};
 use changes::Hold;
 use coordinator::{Interruption, TxnError};
-use placement::Incarnation;
+use placement::{Gap, Incarnation};
 use types::{Lsn, SqlError, SqlState};
 
 use crate::sightings::Sightings;
 use crate::slots::problem;
+use crate::source::discarded;
 use crate::{Plugin, Slot, Slots, Temporaries, User, lsn};
 
 const RENEW_EVERY: Duration = Duration::from_secs(1);
@@ -35,6 +39,8 @@ struct State {
     token: u64,
     /// The generation in which it was acquired.
     acquired_in: Generation,
+    /// What recoveries had decided by then. It is unset in a cluster that has never been recovered.
+    recoveries: OnceCell<Incarnation>,
     /// See [`Slot::generation`].
     generation: Cell<Generation>,
     confirmed: Cell<Timestamp>,
@@ -69,6 +75,7 @@ impl Slots {
             plugin: slot.plugin,
             token,
             acquired_in,
+            recoveries: OnceCell::new(),
             generation: slot.generation.into(),
             confirmed: position.into(),
             sent: position.into(),
@@ -77,6 +84,10 @@ impl Slots {
             ended: Signal::default(),
         }));
         self.host.spawn(lease.0.clone().keep());
+        if acquired_in != Generation::default() {
+            let recoveries = lease.0.incarnation(acquired_in).await?;
+            lease.0.recoveries.get_or_init(|| recoveries);
+        }
         match self.is_lost(position).await? {
             true => Err(invalidated(name).into()),
             false => Ok(lease),
@@ -115,16 +126,34 @@ impl Lease {
                 format!("requested starting point {from} is ahead of this cluster's position");
             return Err(SqlError::new(state, message).into());
         }
-        if let Some(recovery) = own
-            .loss_since(own.generation.get(), own.acquired_in)
-            .await?
-            && !base::planted!("resume-a-slot-across-a-loss")
-        {
-            let cut = recovery.gap_ahead_of(self.confirmed()).map(|gap| gap.cut);
-            return Err(unacknowledged_loss(&own.name, cut).into());
+        if !base::planted!("resume-a-slot-across-a-loss") {
+            self.check_acknowledged()?;
         }
         own.generation.set(own.acquired_in);
         Ok(self.confirmed().max(lsn::passed_by(from)))
+    }
+
+    /// Fails if a recovery may have lost commits since the slot was last read or advanced.
+    fn check_acknowledged(&self) -> Result<(), SqlError> {
+        let (own, last_used_in) = (&self.0, self.0.generation.get());
+        match own.recoveries.get() {
+            Some(latest) if last_used_in < latest.lossless_since() => {
+                let cut = latest.gap_ahead_of(self.confirmed()).map(|gap| gap.cut);
+                Err(unacknowledged_loss(&own.name, cut))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The span of discarded commits in which `moment` lies. A slot that was moved there would be lost.
+    fn gap_around(&self, moment: Timestamp) -> Option<Gap> {
+        let mut gaps = self.0.recoveries.get()?.gaps.iter().copied();
+        gaps.find(|gap| gap.contains(moment) && !base::planted!("move-a-slot-into-a-gap"))
+    }
+
+    /// The latest moment up to `moment` that no recovery has discarded. The same commits precede both.
+    pub fn last_kept(&self, moment: Timestamp) -> Timestamp {
+        self.gap_around(moment).map_or(moment, |gap| gap.cut)
     }
 
     /// Notes that all up to `moment` has been sent, or is not wanted.
@@ -138,11 +167,12 @@ impl Lease {
             true => self.0.sent.get(),
             false => moment.min(self.0.sent.get()),
         };
+        let moment = self.last_kept(moment);
         self.0.confirmed.update(|confirmed| confirmed.max(moment));
     }
 
     /// Passes over all from `position` to below `to`. Returns the moment that is then to be confirmed.
-    /// Its caller thereby acknowledges whatever earlier recoveries have lost.
+    /// Until a loss is acknowledged, it refuses to pass over anything.
     pub async fn skip(&self, position: Timestamp, to: Lsn) -> Result<Timestamp, TxnError> {
         let (coordinator, least) = (&self.0.slots.coordinator, lsn::after(position));
         if to < least {
@@ -150,14 +180,23 @@ impl Lease {
             return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).into());
         }
         let moment = lsn::passed_by(to).min(coordinator.now().await?);
+        if to != least && !base::planted!("acknowledge-a-loss-by-any-advance") {
+            self.check_acknowledged()?;
+        }
+        if let Some(gap) = self.gap_around(moment) {
+            return Err(discarded(gap.cut).into());
+        }
+        if base::planted!("acknowledge-a-loss-before-the-commit") {
+            self.0.generation.set(self.0.acquired_in);
+        }
         self.note_sent(moment);
-        self.0.generation.set(self.0.acquired_in);
         Ok(moment)
     }
 
-    /// Advances and frees the slot among `holds`. `None` if it is no longer this lease's.
+    /// Advances and frees the slot among `holds`, for a commit. `None` if it is no longer this lease's.
+    /// This acknowledges any loss, since across one a transaction can have made only the advance that moves nothing.
     pub(crate) fn release_in(&self, holds: &mut [Hold], to: Timestamp) -> Option<()> {
-        self.0.store_in(holds, to, None)
+        self.0.store_in(holds, to, self.0.acquired_in, None)
     }
 
     /// Returns once the slot is free, and has advanced as far as was confirmed.
@@ -194,18 +233,10 @@ impl State {
         }
     }
 
-    /// What the last recovery decided, if any between the `earlier` generation and the `present` one may have lost commits.
-    async fn loss_since(
-        &self,
-        earlier: Generation,
-        present: Generation,
-    ) -> Result<Option<Incarnation>, TxnError> {
-        if earlier == present {
-            return Ok(None);
-        }
+    /// What recoveries have decided, up to the `present` generation at least.
+    async fn incarnation(&self, present: Generation) -> Result<Incarnation, TxnError> {
         let latest = self.slots.coordinator.router().incarnation(present).await;
-        let latest = latest.ok_or(TxnError::Interrupted(Interruption::OracleUnavailable))?;
-        Ok(Some(latest).filter(|it| earlier < it.lossless_since()))
+        latest.ok_or(TxnError::Interrupted(Interruption::OracleUnavailable))
     }
 
     fn end(&self) {
@@ -214,7 +245,13 @@ impl State {
     }
 
     /// Advances the slot, and keeps it `until` then or else frees it. `None` if it is no longer this lease's.
-    fn store_in(&self, holds: &mut [Hold], to: Timestamp, until: Option<Timestamp>) -> Option<()> {
+    fn store_in(
+        &self,
+        holds: &mut [Hold],
+        to: Timestamp,
+        generation: Generation,
+        until: Option<Timestamp>,
+    ) -> Option<()> {
         let hold = holds.iter_mut().find(|it| it.name == self.name)?;
         // A lease that has run out is still good, unless another has been given.
         let mut slot = Slot::of(hold, Timestamp::ZERO)?;
@@ -225,7 +262,7 @@ impl State {
             sent,
             ..user
         });
-        slot.generation = self.generation.get();
+        slot.generation = generation;
         slot.sightings = self.sightings.borrow().clone();
         slot.store_in(hold);
         hold.advance(to.min(sent));
@@ -236,7 +273,8 @@ impl State {
     async fn save(&self) -> Result<bool, TxnError> {
         let coordinator = &self.slots.coordinator;
         let present = coordinator.generation();
-        if self.loss_since(self.acquired_in, present).await?.is_some()
+        if present != self.acquired_in
+            && self.acquired_in < self.incarnation(present).await?.lossless_since()
             && !base::planted!("save-a-lease-across-a-loss")
         {
             return Ok(false);
@@ -247,7 +285,9 @@ impl State {
                 return Err(TxnError::Interrupted(Interruption::Recovered));
             }
             let until = (!self.has_ended.get()).then_some(now + LIFE);
-            Ok(self.store_in(holds, self.confirmed.get(), until).is_some())
+            Ok(self
+                .store_in(holds, self.confirmed.get(), self.generation.get(), until)
+                .is_some())
         };
         (self.slots.holds().edit(|holds, now| Ok(save(holds, now)))).await?
     }
@@ -261,8 +301,8 @@ fn unacknowledged_loss(name: &str, cut: Option<Timestamp>) -> SqlError {
         ),
         None => "It may have lost commits that the consumer was given.".to_owned(),
     };
-    let hint = "Take any such commits out of the consumer's copy, and then advance the slot to its \
-                confirmed_flush_lsn with pg_replication_slot_advance(). Or start again from a new slot's snapshot.";
+    let hint = "Take any such commits out of the consumer's copy, and then acknowledge the loss: advance the slot to \
+                exactly its confirmed_flush_lsn with pg_replication_slot_advance(). Or start again from a new slot's snapshot.";
     let state = SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE;
     (problem(state, name, "was last used before `ledgerline recover`").with_detail(detail))
         .with_hint(hint)

@@ -118,7 +118,7 @@ fn lost_in_part() -> SqlError {
         .with_hint("Drop this slot, and start again from a new slot's snapshot.")
 }
 
-fn discarded(cut: Timestamp) -> SqlError {
+pub(crate) fn discarded(cut: Timestamp) -> SqlError {
     let message = format!(
         "`ledgerline recover` discarded the commits after {}, and this consumer had gone past that",
         lsn::after(cut)

@@ -167,7 +167,7 @@ impl Context<'_> {
     ) -> Result<(Vec<Row>, Timestamp), Failure> {
         let now = self.executor.coordinator.now().await?;
         let end = match operands[0] {
-            Value::Lsn(limit) if limit != Lsn(0) => lsn::passed_by(limit).min(now),
+            Value::Lsn(limit) if limit != Lsn(0) => lease.last_kept(lsn::passed_by(limit).min(now)),
             _ => now,
         };
         let max_rows = operands[1]

@@ -40,3 +40,4 @@ A consumer's LSN cannot show that it was given nothing later. So every slot wait
 
 `build-on-what-was-discarded` was caught through a statement's index build that outlived a recovery. That session is ended, so only an adopter can meet the bug.
 A story for the adopter passes, but two versions of it did not catch the planted bug in several minutes of seeds. The likely reason is that an adopter begins only after about 4.5 s, and the story waits 2 s before it leaves a copy behind.
+That was so. The story waits 5 s, and starts its second coordinator only afterwards, so that this cannot adopt the build. It then caught the bug in 4 of 16 seeds: those in which the adopter stalls after its third commit.

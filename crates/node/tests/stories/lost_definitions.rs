@@ -20,6 +20,8 @@ const DATA: [&str; 5] = ["data-1", "data-2", "data-3", "data-4", "data-5"];
 const CATALOG: ShardId = ShardId(3);
 const OIDS: ShardId = ShardId(1);
 const RETENTION: Duration = Duration::from_secs(10);
+/// A coordinator adopts a build 4.5 s after it starts.
+const ADOPTING: Duration = Duration::from_secs(5);
 const COUNT: &str = "SELECT count(*) FROM t";
 
 /// Founds a cluster in which a table `t` has a hundred rows.
@@ -294,7 +296,9 @@ fn an_index_is_whole_whichever_step_of_its_statements_build_is_discarded() {
 /// The recovery ends a statement's session. But an adopter lives on, and must not rest its next step on one that was discarded.
 #[test]
 fn an_index_is_whole_whichever_step_of_its_adopters_build_is_discarded() {
-    tell(async |cluster| discard_a_step_of_a_build(cluster, true).await);
+    tell_catching(&["build-on-what-was-discarded"], async |cluster| {
+        discard_a_step_of_a_build(cluster, true).await;
+    });
 }
 
 async fn discard_a_step_of_a_build(cluster: &Cluster<'_>, is_adopted: bool) {
@@ -317,11 +321,17 @@ async fn discard_a_step_of_a_build(cluster: &Cluster<'_>, is_adopted: bool) {
         connection = builder.connect().await;
         run(&mut connection, "TABLE u").await;
     }
-    let mut other = cluster.connect_through("coordinator-2").await;
     // Its seeds go through the steps.
     stall_between_transactions(cluster, 1 + cluster.sim.seed() as usize % 4, |_| {});
+    if is_adopted {
+        // The second coordinator starts only afterwards, and is gone before it could adopt the build itself.
+        cluster.sim.sleep(ADOPTING).await;
+    }
+    let mut other = cluster.connect_through("coordinator-2").await;
     let disaster = async {
-        cluster.sim.sleep(A_WHILE / 10).await;
+        if !is_adopted {
+            cluster.sim.sleep(A_WHILE / 10).await;
+        }
         lose_two_copies(cluster, ShardId(0), async {
             // So that the copy is behind, wherever the entries go.
             run(&mut other, "DELETE FROM t").await;
@@ -413,6 +423,38 @@ fn a_table_whose_drop_is_discarded_keeps_its_rows() {
         recover(cluster).await;
         cluster.sim.sleep(12 * RETENTION).await;
         assert_eq!(integers(&mut cluster.connect().await, COUNT).await, [100]);
+    });
+}
+
+/// The shards hear of the drop, and stop counting the table, before the recovery brings it back.
+#[test]
+fn a_table_whose_drop_or_truncation_is_discarded_has_its_size_again() {
+    const SIZE: &str = "SELECT pg_table_size('u')";
+    const TOTAL: &str = "SELECT sum(bytes)::bigint FROM ledgerline.shards";
+    tell_catching(&["forget-a-size-at-the-drop"], async |cluster| {
+        let mut connection = fill(cluster).await;
+        let create = "CREATE TABLE u AS SELECT generate_series(1, 200) id, repeat('x', 1000)";
+        run(&mut connection, create).await;
+        cluster.sim.sleep(2 * RESOLVING).await;
+        let [size] = integers(&mut connection, SIZE).await;
+        lose_two_copies(cluster, CATALOG, async {
+            let statement = cluster.sim.random().pick(&["DROP TABLE u", "TRUNCATE u"]);
+            run(&mut connection, statement).await;
+            cluster.sim.sleep(3 * RESOLVING).await;
+            assert!(integers(&mut connection, TOTAL).await < [size / 2]);
+        })
+        .await;
+        recover(cluster).await;
+        cluster.sim.sleep(3 * RETENTION).await;
+        let mut connection = cluster.connect().await;
+        // A size is an estimate, which a split rounds.
+        let [after] = integers(&mut connection, SIZE).await;
+        assert!((after - size).abs() < size / 1000, "{after} for {size}");
+        assert!(integers(&mut connection, TOTAL).await >= [after]);
+
+        run(&mut connection, "DROP TABLE u").await;
+        cluster.sim.sleep(12 * RETENTION).await;
+        assert!(integers(&mut connection, TOTAL).await < [size / 2]);
     });
 }
 

@@ -262,7 +262,7 @@ impl Replica {
                 && holding.slots().is_none()
                 && state.forced_recoveries == 0,
             lacks_outcome: self.lacks_outcome(),
-            bytes: holding.sizes.total_bytes(),
+            bytes: self.live_bytes(),
             last_used: (state.last_commit.max(state.lease))
                 .max(state.bounds.cutoff.max(state.ticket_cutoff))
                 .max(state.resolved),

@@ -14,6 +14,9 @@
 //! A purge also waits until every shard has *outlived* the drop, since one that went down just after it
 //! may yet lose it. Should one have begun, it takes no version that is later than the drop.
 //!
+//! Until the purge, a recovery may bring the table back, so the shard keeps its size. That only stops
+//! [counting](Replica::live_bytes) as soon as the node knows of the drop.
+//!
 //! A search for a table's rows may step over any number of deletions, so it runs off the node's thread.
 
 use std::collections::BTreeMap;
@@ -38,6 +41,15 @@ const MAX_READ_BYTES: usize = 4 << 20;
 type Drops = BTreeMap<TableId, Timestamp>;
 
 impl Replica {
+    /// About how much the newest versions take, of the tables that are not known to be dropped.
+    pub(crate) fn live_bytes(&self) -> u64 {
+        let (node, state) = (&self.node, self.state.borrow());
+        let drop_of = |table| node.table_tombstones.standing_drop(table, &node.bulletin);
+        let sizes = state.holding.sizes.each();
+        let live = sizes.filter(|(table, _)| drop_of(*table).is_none());
+        live.map(|(_, bytes)| bytes).sum()
+    }
+
     /// Logs whatever is due about dropped tables. Returns how far this shard's slots are cleared.
     pub(super) async fn clear_dropped_tables(
         &self,
@@ -49,21 +61,20 @@ impl Replica {
         let (table_tombstones, mut unmarked) = (&self.node.table_tombstones, Vec::new());
         let mut cleared = {
             let (state, dropped) = (self.state.borrow(), table_tombstones.dropped());
-            let sized = state.holding.sizes.tables();
-            let is_dropped = |table: &TableId| {
-                dropped
-                    .get(table)
-                    .is_some_and(|it| !table_tombstones.is_void(it, &self.node.bulletin))
-            };
-            for table in sized.filter(is_dropped) {
-                drop(leader.log(&Command::Bury(table)));
-            }
             let horizon = match base::planted!("purge-while-a-shard-is-down") {
                 true => state.row_horizon(),
                 false => state.row_horizon().min(outlived),
             };
             let final_below = horizon.min(settled);
             let mut cleared = table_tombstones.known_through().min(final_below);
+            for table in state.holding.sizes.tables() {
+                if let Some(dropped) = table_tombstones.standing_drop(table, &self.node.bulletin)
+                    && (dropped.by < horizon || base::planted!("forget-a-size-at-the-drop"))
+                {
+                    drop(leader.log(&Command::Bury(table)));
+                    cleared = cleared.min(dropped.after);
+                }
+            }
             for (&table, dropped) in dropped.iter().filter(|it| it.1.by > self.cleared()) {
                 let is_marked = state.purging.get(&table) >= Some(&dropped.by);
                 if dropped.by < horizon

@@ -59,6 +59,12 @@ impl TableTombstones {
             && !base::planted!("heed-a-void-table-tombstone")
     }
 
+    /// The drop of `table`, unless none is known or it is void.
+    pub fn standing_drop(&self, table: TableId, bulletin: &Bulletin) -> Option<Dropped> {
+        let dropped = self.dropped().get(&table).copied();
+        dropped.filter(|it| !self.is_void(it, bulletin))
+    }
+
     pub fn known_through(&self) -> Timestamp {
         self.known.get().timestamp
     }

@@ -250,9 +250,10 @@ fn nor_do_they_read_old_rows_before_they_have_been_told() {
 /// side is an oracle.
 async fn recover_on_both_sides(cluster: &Cluster<'_>, sides: [&[&str]; 2]) {
     fill(cluster).await;
-    let mut coordinators = Vec::new();
+    let (mut coordinators, mut sessions) = (Vec::new(), Vec::new());
     for name in ["coordinator-2", "coordinator-3"] {
-        coordinators.push(cluster.coordinator(name).await);
+        let coordinator = coordinators.push_mut(cluster.coordinator(name).await);
+        sessions.push(coordinator.connect().await);
     }
     let machines = |side: usize| {
         let own = [
@@ -275,9 +276,8 @@ async fn recover_on_both_sides(cluster: &Cluster<'_>, sides: [&[&str]; 2]) {
     }
     cluster.sim.network().heal();
     cluster.sim.sleep(A_WHILE).await;
-    let mut sessions = Vec::new();
-    for coordinator in &coordinators {
-        let session = sessions.push_mut(coordinator.connect().await);
+    for (coordinator, session) in coordinators.iter().zip(&mut sessions) {
+        coordinator.reconnect(session).await;
         session.query("UPDATE t SET n = n + 1").await.unwrap();
     }
     for session in &mut sessions {

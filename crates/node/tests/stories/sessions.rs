@@ -73,3 +73,27 @@ fn a_recovery_that_cannot_tell_what_it_lost_ends_sessions_and_refuses_snapshots_
         assert_eq!(integers(&mut reader, &as_of(kept)).await, [20, 20]);
     });
 }
+
+#[test]
+fn a_recovery_that_loses_nothing_fails_open_transactions_with_40001_and_keeps_their_connections() {
+    tell(async |cluster| {
+        fill(cluster).await;
+        let coordinator = cluster.coordinator("coordinator-2").await;
+        let (mut reader, mut writer) = (coordinator.connect().await, coordinator.connect().await);
+        reader.query("BEGIN; SELECT sum(n) FROM t").await.unwrap();
+        writer.query("BEGIN; UPDATE t SET n = 2").await.unwrap();
+        cluster.sim.sleep(RESOLVING).await;
+        lose_the_other_two(cluster, &DATA);
+        cluster.settled().await;
+        recover(cluster).await;
+
+        let steps = ["SELECT sum(n) FROM t", "UPDATE t SET n = 3; COMMIT"];
+        for (mut session, step) in [reader, writer].into_iter().zip(steps) {
+            let error = session.query(step).await.unwrap_err();
+            assert!(error.has_code("40001"), "{error}");
+            session.query("ROLLBACK").await.unwrap();
+            let changed = integers(&mut session, "SELECT count(*) FROM t WHERE n > 1").await;
+            assert_eq!(changed, [0]);
+        }
+    });
+}

@@ -68,7 +68,8 @@ fn a_silent_coordinators_are_reclaimed_and_it_is_told_so_while_an_idle_sessions_
         bank.settled().await;
         let of_the_idle = stored_rows(bank);
         silenced.run(CREATE).await.unwrap();
-        let mut drawer = bank.teller().await;
+        let (mut drawer, mut late) = (bank.teller().await, bank.teller().await);
+        late.run(CREATE).await.unwrap();
         (drawer.run("CREATE TEMP TABLE numbered (id serial)").await).unwrap();
         bank.cluster.coordinators[0].pause();
         bank.sim.sleep(PAST_THE_LEASE).await;
@@ -84,6 +85,12 @@ fn a_silent_coordinators_are_reclaimed_and_it_is_told_so_while_an_idle_sessions_
         for mut ended in [drawer, silenced] {
             assert!(ended.run("DISCARD TEMP").await.is_err());
         }
+        // The coordinator's next renewal must not revive a lease, nor keep it from taking a new one.
+        bank.sim.sleep(SECOND).await;
+        assert!(late.run("TABLE t").await.is_err());
+        let mut anew = bank.teller().await;
+        anew.run(CREATE).await.unwrap();
+        assert_eq!(count(&mut anew).await, 20);
     });
 }
 

@@ -35,8 +35,9 @@ pub struct Cursor {
     /// The row that it is on, counted from 1, or would be if it had not run off the end.
     position: Cell<u64>,
     is_on_a_row: Cell<bool>,
-    /// Whether a routine has closed it.
+    /// Whether a routine has closed it, or its client has [dismissed](Self::dismiss) it.
     is_closed: Rc<Cell<bool>>,
+    is_dismissed: Cell<bool>,
     /// Absent if it was read whole.
     definitions: Option<Definitions>,
     /// The tables and indexes that it reads or locks.
@@ -143,6 +144,7 @@ impl Cursor {
             position: Cell::default(),
             is_on_a_row: Cell::default(),
             is_closed: Rc::default(),
+            is_dismissed: Cell::default(),
             definitions: None,
             stores,
             _listing: None,
@@ -155,6 +157,20 @@ impl Cursor {
 
     pub fn is_closed(&self) -> bool {
         self.is_closed.get()
+    }
+
+    /// Closes it for routines and for `pg_cursors`, though its connection may keep it for a retry.
+    pub fn dismiss(&self) {
+        if !self.is_closed.replace(true) {
+            self.is_dismissed.set(true);
+        }
+    }
+
+    /// Takes back any [`dismiss`](Self::dismiss), for a retry.
+    pub fn recall(&self) {
+        if self.is_dismissed.take() {
+            self.is_closed.set(false);
+        }
     }
 
     fn take_rows(&self) -> Result<Unfetched, SqlError> {

@@ -45,6 +45,13 @@ impl Portal {
         matches!(&self.stage, Stage::Open(cursor) if cursor.is_closed())
     }
 
+    fn cursor(&self) -> Option<&Cursor> {
+        match &self.stage {
+            Stage::Open(cursor) => Some(cursor),
+            Stage::Ready(_) | Stage::Ran { .. } => None,
+        }
+    }
+
     fn size_bytes(&self) -> usize {
         match &self.stage {
             Stage::Ready(bound) => bound.parameters.iter().map(Value::size_bytes).sum(),
@@ -170,8 +177,13 @@ impl Portals {
     pub fn close(&mut self, name: &str) {
         match name {
             "" => self.unnamed = None,
-            _ => self.edit_named(|named| drop(named.remove(name))),
+            _ => self.edit_named(|named| dismiss(named.remove(name).iter())),
         }
+    }
+
+    /// For the copy that a retry goes back to: opens the cursors that have been closed since it was made.
+    pub fn recall_cursors(&self) {
+        (self.named.values().filter_map(Portal::cursor)).for_each(Cursor::recall);
     }
 
     pub fn close_since(&mut self, savepoint: SavepointNumber) {
@@ -180,6 +192,7 @@ impl Portals {
     }
 
     pub fn close_all(&mut self) {
+        dismiss(self.named.values());
         *self = Self::default();
     }
 
@@ -189,4 +202,9 @@ impl Portals {
             self.edit_named(|named| named.retain(|_, portal| portal.is_held()));
         }
     }
+}
+
+/// To drop these portals is not enough to close their cursors, since a copy may be kept for a retry.
+fn dismiss<'p>(portals: impl Iterator<Item = &'p Portal>) {
+    portals.filter_map(Portal::cursor).for_each(Cursor::dismiss);
 }

@@ -197,6 +197,7 @@ impl Connection<'_> {
     fn go_back(&mut self, start: Start, cause: Cause) {
         self.session.rewind(start.session, cause);
         self.progress = start.progress;
+        self.progress.portals.recall_cursors();
         self.output.rewind(start.output);
     }
 

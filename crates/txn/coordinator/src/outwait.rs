@@ -130,11 +130,13 @@ impl Transaction {
             });
             let users = self.users(&request, inquiry).await?;
             let holders = users.named;
-            if !holders.is_empty() {
+            // One that is committing fails no `NOWAIT`, since its client may have been told of the commit.
+            let is_held = !holders.is_empty();
+            if is_held {
                 last_writing = host.now();
             }
             let awaits_commit = users.has_brief && host.now() - last_writing < COMMIT_TIMEOUT;
-            let are_none = holders.is_empty() && !awaits_commit;
+            let are_none = !is_held && !awaits_commit;
             if std::mem::replace(&mut were_none, are_none) && were_none {
                 return Ok(());
             }
@@ -142,7 +144,7 @@ impl Transaction {
                 pause = FIRST_PAUSE;
             } else if (if_held.evicts_after()).is_some_and(|it| host.now() - began >= it) {
                 return Ok(());
-            } else if !if_held.waits() && host.now() - began >= MOMENT {
+            } else if !if_held.waits() && is_held && host.now() - began >= MOMENT {
                 return Err(TxnError::Held(key));
             } else if self.lock_timeout.is_some_and(|it| host.now() - began >= it) {
                 return Err(TxnError::LockTimeout(key));

@@ -14,17 +14,24 @@ use crate::locks::participant::Participant;
 const MAX_NAMED: usize = 64;
 
 pub async fn holders(leader: Rc<Leader>, request: Holders) -> Result<(Vec<TxnId>, bool), Refusal> {
+    // A marked holder looks as if it were running, though its client may have been told of its commit.
+    leader.settle_marks(&holding(&leader, &request)).await?;
+    let (writing, ending): (Vec<_>, Vec<_>) =
+        (holding(&leader, &request).into_iter()).partition(|it| it.check_writing().is_ok());
+    let holders = writing.iter().take(MAX_NAMED).map(|it| it.txn).collect();
+    Ok((holders, !ending.is_empty()))
+}
+
+/// The participants that `request` asks about, oldest first.
+fn holding(leader: &Leader, request: &Holders) -> Vec<Rc<Participant>> {
     let locks = leader.locks.borrow();
     let participants = locks.participants();
     let older =
         participants.filter(|it| it.txn != request.asker && it.txn.start() < request.before);
-    let (writing, ending): (Vec<_>, Vec<_>) = older
-        .filter(|it| holds_locks_in(&leader, it, &request.tables))
-        .partition(|it| it.check_writing().is_ok());
-    let mut holders: Vec<_> = writing.iter().map(|it| it.txn).collect();
-    holders.sort();
-    holders.truncate(MAX_NAMED);
-    Ok((holders, !ending.is_empty()))
+    let holding = older.filter(|it| holds_locks_in(leader, it, &request.tables));
+    let mut holding = Vec::from_iter(holding.cloned());
+    holding.sort_by_key(|it| it.txn);
+    holding
 }
 
 fn holds_locks_in(leader: &Leader, participant: &Participant, tables: &[TableId]) -> bool {

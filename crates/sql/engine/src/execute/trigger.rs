@@ -24,17 +24,25 @@ use crate::{CommandTag, Failure, RowSink, SessionState};
 /// As [`types::Rows`], for one thread.
 pub(super) type Rows = Box<dyn Iterator<Item = Result<Vec<Value>, SqlError>>>;
 
+/// A row's triggers fire by name, and in PostgreSQL those that keep foreign keys are among them.
+pub(super) fn precedes_foreign_keys(trigger: &Trigger) -> bool {
+    trigger.name.as_str() <= "RI_ConstraintTrigger_a"
+}
+
 /// What one statement has fired, and has yet to.
 ///
 /// In PostgreSQL the actions of foreign keys are triggers in this same queue. A trigger that reads a
 /// transition table closes it, and a later action on that table begins the event anew. Here all actions
 /// run first, but each has its *place* in the queue, and so fills the transition table that it would there.
+/// Only if a trigger [precedes foreign keys](precedes_foreign_keys) do actions and firings take turns.
 #[derive(Default)]
 pub struct TriggerQueue {
     open: Vec<OpenEvent>,
     /// By place, the firings for statements. Each for a row that reads transition tables is also here, without its rows.
     waiting: BTreeMap<u64, Firing>,
     for_rows: Option<Box<FiringList>>,
+    /// The place of the last of those whose trigger [precedes foreign keys](precedes_foreign_keys).
+    last_early: Option<u64>,
     last_place: u64,
     /// The firings before this place count as having happened.
     reached: u64,
@@ -81,6 +89,27 @@ impl TriggerQueue {
         let firings = self.waiting.range(passed);
         for read in firings.filter_map(|(_, it)| it.transition_tables.as_ref()) {
             (self.open).retain(|it| !Rc::ptr_eq(&it.transition_tables, read));
+        }
+    }
+
+    /// If a firing for a row must precede foreign keys: the place of the last such, and all those for rows.
+    pub fn take_if_any_is_early(&mut self) -> Option<(u64, FiringList)> {
+        Some((self.last_early.take()?, *self.for_rows.take()?))
+    }
+
+    /// Takes the next firing for a statement, if it comes before `place`.
+    pub fn next_ending_before(&mut self, place: u64) -> Option<Firing> {
+        let mut earlier = self.waiting.range(..place);
+        let (&next, _) = earlier.find(|it| it.1.definition().level == TriggerLevel::Statement)?;
+        self.reach(next + 1);
+        self.waiting.remove(&next)
+    }
+
+    /// Notes that all firings up to `place` have happened, so that none of them is looked at again.
+    pub fn pass(&mut self, place: u64) {
+        self.reach(place + 1);
+        while let Some(first) = self.waiting.first_entry().filter(|it| *it.key() <= place) {
+            first.remove();
         }
     }
 
@@ -220,6 +249,9 @@ impl Context<'_> {
         let pushed = {
             let queue = &mut *self.run.triggers.borrow_mut();
             queue.last_place += 1;
+            if precedes_foreign_keys(firing.definition()) {
+                queue.last_early = Some(queue.last_place);
+            }
             if firing.transition_tables.is_some() {
                 self.retain(size_of::<Firing>())?;
                 let rows = [Value::Null, Value::Null];

@@ -15,6 +15,7 @@ mod builder;
 mod cascade;
 mod change;
 mod deferred;
+mod early_triggers;
 mod insert;
 mod late;
 mod load;

@@ -24,39 +24,70 @@ const MAX_PARENTS: usize = 1 << 16;
 /// How often one statement's actions may move the very same keys in the very same way.
 const MAX_LIKE_TURNS: u8 = 8;
 
+/// What the actions of one statement's foreign keys carry from turn to turn.
+pub(super) struct Keeping {
+    order: ActionOrder,
+    turns: Turns,
+    /// The parents whose children have been given their defaults, and are yet to be checked.
+    defaulted: Vec<Link>,
+}
+
 impl Context<'_> {
     /// As in PostgreSQL, a parent's foreign keys are seen to before those of the children that their
     /// actions change, and those of one parent in the order in which they were made.
     pub(super) async fn keep_references(&self) -> Result<(), Failure> {
-        let (mut turns, mut defaulted) = (Turns::default(), Vec::new());
-        let order = self.action_order();
+        let mut keeping = Keeping {
+            order: self.action_order(),
+            turns: Turns::default(),
+            defaulted: Vec::new(),
+        };
         loop {
+            if self.has_references_to_keep()
+                && let Some(early) = self.take_early_firings()
+            {
+                Box::pin(self.fire_among_actions(early, &mut keeping)).await?;
+                continue;
+            }
             let departures = mem::take(&mut self.run.after_statement.borrow_mut().departures);
             if departures.iter().all(is_passive) {
                 let links = departures.into_iter().map(|departure| departure.link);
                 self.run.after_statement.borrow_mut().doubtful.extend(links);
                 break;
             }
-            turns.note(&departures)?;
-            for step in in_steps(departures) {
-                if is_passive(&step[0]) {
-                    let links = step.into_iter().map(|departure| departure.link);
-                    self.check(self.defer(links.collect())?).await?;
-                } else {
-                    let sets_default =
-                        |it: &&Departure| it.action() == ReferentialAction::SetDefault;
-                    for departure in step.iter().filter(sets_default) {
-                        self.retain(departure.link.size_bytes())?;
-                        defaulted.push(departure.link.clone());
-                    }
-                    self.peeking(self.act_on(step, order)).await?;
+            self.see_to(departures, &mut keeping).await?;
+        }
+        self.check_doubtful(&mut keeping).await
+    }
+
+    /// Carries out the actions of `departures`, and makes the checks of those that have none.
+    pub(super) async fn see_to(
+        &self,
+        departures: Vec<Departure>,
+        keeping: &mut Keeping,
+    ) -> Result<(), Failure> {
+        keeping.turns.note(&departures)?;
+        for step in in_steps(departures) {
+            if is_passive(&step[0]) {
+                let links = step.into_iter().map(|departure| departure.link);
+                self.check(self.defer(links.collect())?).await?;
+            } else {
+                let sets_default = |it: &&Departure| it.action() == ReferentialAction::SetDefault;
+                for departure in step.iter().filter(sets_default) {
+                    self.retain(departure.link.size_bytes())?;
+                    keeping.defaulted.push(departure.link.clone());
                 }
+                self.peeking(self.act_on(step, keeping.order)).await?;
             }
         }
+        Ok(())
+    }
+
+    /// Makes or defers the checks that wait for all actions to be done.
+    pub(super) async fn check_doubtful(&self, keeping: &mut Keeping) -> Result<(), Failure> {
         let doubtful = mem::take(&mut self.run.after_statement.borrow_mut().doubtful);
         let mut due = self.defer(doubtful)?;
         // A default may be the very key that has gone. As in PostgreSQL, that check is never put off.
-        due.extend(defaulted);
+        due.append(&mut keeping.defaulted);
         self.check(due).await
     }
 

@@ -6,10 +6,8 @@ use types::{Expr, Record, SqlError, SqlState, Value};
 
 use super::Writer;
 use crate::execute::Row;
+use crate::execute::trigger::precedes_foreign_keys;
 use crate::{Failure, RowSink};
-
-/// A row's triggers fire by name, and PostgreSQL's for the actions of foreign keys begin so.
-const ACTION_TRIGGER_NAME: &str = "RI_ConstraintTrigger_a";
 
 /// A change to one row, by its stored values.
 #[derive(Clone, Copy)]
@@ -166,7 +164,7 @@ impl<S: RowSink> Writer<'_, '_, S> {
             cx.open_event(table.oid, event).add(cx, &rows).await?;
         }
         for trigger in triggers {
-            if trigger.name.as_str() > ACTION_TRIGGER_NAME {
+            if !precedes_foreign_keys(trigger) {
                 (cx.run.triggers.borrow_mut()).place(&mut self.effects.departures);
             }
             if self.is_due(trigger, table, change, &rows).await? {

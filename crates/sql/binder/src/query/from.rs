@@ -178,7 +178,12 @@ impl Scope<'_> {
                 self.place_table(table, called, side);
                 (
                     Relation::Scan(table.clone()),
-                    table_item(table, self.resolver.router(table), first),
+                    table_item(
+                        table,
+                        self.resolver.router(table),
+                        first,
+                        self.resolver.cluster_version(),
+                    ),
                 )
             }
             Named::View(view) => {
@@ -218,7 +223,12 @@ impl Scope<'_> {
         let item = Item {
             name: Some(name.to_owned()),
             schema: schema.filter(|_| alias.is_none()),
-            ..table_item(table, self.resolver.router(table), self.level().width)
+            ..table_item(
+                table,
+                self.resolver.router(table),
+                self.level().width,
+                self.resolver.cluster_version(),
+            )
         };
         self.place_table(table, name, Side::Preserved);
         self.add_item(item, &relation);
@@ -244,7 +254,12 @@ impl Scope<'_> {
     }
 }
 
-fn table_item(table: &Rc<Table>, router: Option<Rc<catalog::Router>>, first: usize) -> Item {
+fn table_item(
+    table: &Rc<Table>,
+    router: Option<Rc<catalog::Router>>,
+    first: usize,
+    version: base::ClusterVersion,
+) -> Item {
     let column = |(position, column): (usize, &catalog::Column)| {
         let description = ResultColumn {
             modifier: column.modifier,
@@ -262,6 +277,7 @@ fn table_item(table: &Rc<Table>, router: Option<Rc<catalog::Router>>, first: usi
             first,
             router,
             xmax: None,
+            has_versioned_ctid: version >= base::ClusterVersion::V9,
         }),
         row_type: Some(table.oid.of_row_type()),
         ..Item::default()

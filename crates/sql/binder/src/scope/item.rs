@@ -177,6 +177,8 @@ pub struct StoredItem {
     pub router: Option<std::rc::Rc<catalog::Router>>,
     /// It is known only for the rows that an INSERT returns.
     pub xmax: Option<Expr>,
+    /// Whether `ctid` changes with the row's values. A shard below cluster version 9 cannot work that out.
+    pub has_versioned_ctid: bool,
 }
 
 impl StoredItem {
@@ -190,6 +192,15 @@ impl StoredItem {
         };
         let (value, ty, number) = match (name, &self.router) {
             ("tableoid", Some(router)) => (router.leaf_oid(self.first), Type::Oid, -6),
+            ("ctid", None) if self.has_versioned_ctid => {
+                let columns = self.table.visible_columns();
+                let values = columns.map(|(at, _)| Expr::Column(self.first + at));
+                (
+                    Expr::row_version(Expr::row_id(key()), values),
+                    Type::Tid,
+                    -1,
+                )
+            }
             ("ctid", None) => (Expr::row_id(key()), Type::Tid, -1),
             ("xmax", None) => (self.xmax.clone()?, Type::Oid, -4),
             _ => return None,

@@ -25,6 +25,7 @@ pub(super) fn define(library: &mut Library) {
         Service::Catalog(Inquiry::PartitionConstraint),
     );
     library.function("_row_id(any...) -> tid", row_id);
+    library.lenient("_row_version(tid, any...) -> tid", row_version);
     library.aggregate("min(tid) -> tid", AggregateFunction::Min);
     library.aggregate("max(tid) -> tid", AggregateFunction::Max);
 }
@@ -35,6 +36,15 @@ fn row_id(a: &Arguments<'_>) -> Answer<String> {
         "({},1)",
         num_bigint::BigUint::from_bytes_be(&key::columns(a.iter()))
     ))
+}
+
+/// A [`row_id`] whose second number is a hash of the row's values, so that an update changes it.
+fn row_version(a: &Arguments<'_>) -> Answer<Value> {
+    let Some((key, _)) = a[0].as_text().and_then(|it| it.split_once(',')) else {
+        return Ok(Value::Null);
+    };
+    let hash = xxhash_rust::xxh3::xxh3_64(&crate::row::encode(&a[1..]));
+    Ok(format!("{key},{hash})").into())
 }
 
 /// Which of `modulus` hash partitions takes these keys.
@@ -126,7 +136,15 @@ impl Expr {
         )
     }
 
-    /// The `ctid` of the row that has this key.
+    /// The `ctid` of the row that has this [`row_id`](Self::row_id), while it has these values.
+    pub fn row_version(row_id: Self, values: impl Iterator<Item = Self>) -> Self {
+        Self::Apply(
+            Operation::Function(Function::named("_row_version")[0], Type::Tid),
+            [row_id].into_iter().chain(values).collect(),
+        )
+    }
+
+    /// The `ctid` of the row that has this key, whatever its other values.
     pub fn row_id(key: Vec<Self>) -> Self {
         Self::Apply(
             Operation::Function(Function::named("_row_id")[0], Type::Tid),

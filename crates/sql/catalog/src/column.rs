@@ -22,6 +22,10 @@ pub struct Column {
     /// Whether running transactions may add to it side by side, and so cannot use it as a lock.
     pub is_reservable: bool,
     pub source: Source,
+    /// If it is generated, the time zone in which its routines run: that of the session which defined it,
+    /// or `None` for UTC. It is set from cluster version 9.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// If it is of a domain: the domain's default or else null, [guarded](Operation::Guarded) by its
     /// constraints. So a change to a domain is one to its tables too, and fences their writers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -73,6 +77,7 @@ impl Column {
             presence: Presence::Visible,
             is_not_null: false,
             is_reservable: false,
+            zone: None,
             source: Source::Null,
             domain_default: None,
             missing: None,

@@ -96,6 +96,7 @@ fn of_column(column: &mut Column) -> Option<&mut Expr> {
         presence: _,
         is_not_null: _,
         is_reservable: _,
+        zone: _,
         missing: _,
         collation: _,
         acl: _,
@@ -137,6 +138,7 @@ fn of_index(index: &mut Index) -> impl Iterator<Item = &mut Expr> {
         comment: _,
         placed_by: _,
         personal_schemas: _,
+        zone: _,
         stored_labels: _,
     } = index;
     keys.iter_mut().map(|key| &mut key.value).chain(predicate)

@@ -39,6 +39,10 @@ pub struct Index {
     /// built, by the places of its keys. A unique index has none. It is set from cluster version 8.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub stored_labels: Vec<LabelName>,
+    /// The time zone in which its routines run: that of the session which created it, or `None` for UTC.
+    /// It is set from cluster version 9.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -18,17 +18,21 @@ pub struct Computed<'a> {
     pub owner: Oid,
     /// `None` for a generated column.
     pub index: Option<&'a Index>,
+    /// The time zone that the index or the column has recorded, or `None` for UTC.
+    pub zone: Option<&'a str>,
 }
 
 impl<'a> Computed<'a> {
-    pub fn column_of(table: &Table) -> Self {
+    pub fn column_of(table: &'a Table, position: usize) -> Self {
         let (owner, index) = (table.owner, None);
-        Self { owner, index }
+        let zone = table.columns[position].zone.as_deref();
+        Self { owner, index, zone }
     }
 
     pub fn entry_of(table: &Table, index: &'a Index) -> Self {
+        let zone = index.zone.as_deref();
         let (owner, index) = (table.owner, Some(index));
-        Self { owner, index }
+        Self { owner, index, zone }
     }
 }
 

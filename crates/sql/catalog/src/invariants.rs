@@ -122,6 +122,7 @@ mod tests {
             comment: None,
             placed_by: 0,
             personal_schemas: None,
+            zone: None,
             stored_labels: Vec::new(),
         };
         let constraint = Constraint {

@@ -86,7 +86,11 @@ impl Editor<'_> {
             ColumnSource::Identity(when, options) => {
                 Source::Identity(*when, self.create_owned_sequence(table, at, options)?)
             }
-            ColumnSource::Generated(value) => Source::Generated(self.generated(value, table, at)?),
+            ColumnSource::Generated(value) => {
+                let value = self.generated(value, table, at)?;
+                table.columns[at].zone = self.zone_for([&value]);
+                Source::Generated(value)
+            }
         };
         Ok(())
     }

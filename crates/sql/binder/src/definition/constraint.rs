@@ -98,6 +98,7 @@ impl Editor<'_> {
             placed_by: 0,
             stored_labels: Vec::new(),
             personal_schemas: None,
+            zone: None,
             oid: self.new_oid(),
             name: String::new(),
             id: self.new_storage(table.schema),

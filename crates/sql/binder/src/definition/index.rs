@@ -43,8 +43,10 @@ impl Editor<'_> {
             placed_by: 0,
             stored_labels: Vec::new(),
             personal_schemas: None,
+            zone: None,
         };
         self.settle_keys(&mut index)?;
+        index.zone = self.zone_for(index.expressions());
         options::set(Kind::Index, &mut index.options, &create.options)?;
         index.placed_by = super::placement::placed_by(&table, &index)?;
         let key_names = (create.keys.iter()).map(|key| self.written_key_name(&key.value));

@@ -1,11 +1,11 @@
 //! Whether the calls in an index give what the same calls would in a session's query.
 //!
-//! The index's run as their owners, with the default settings and a search path of their own. Where
-//! that could make a difference, the query must not read the index.
+//! The index's run as their owners, with the index's time zone, a search path of their own, and otherwise the
+//! default settings. Where that could make a difference, the query must not read the index.
 
 use std::collections::BTreeSet;
 
-use catalog::{Actor, Body, Extent, Namespace, Object, Oid, Privileges, Routine};
+use catalog::{Actor, Body, Extent, Index, Namespace, Object, Oid, Privileges, Routine};
 use types::signature::Pattern;
 use types::time::{DateOrder, IntervalStyle, Zone};
 use types::{Category, Function, Operation, Service, Type};
@@ -25,7 +25,7 @@ pub fn unsuited_indexes(tables: impl Iterator<Item = Oid>, names: &Namespace) ->
             if index.awaits_renewal()
                 || may_be_stale
                 || !reach.is_as_recorded_in(index)
-                || !reach.suits(names)
+                || !reach.suits(index, names)
             {
                 unsuited.insert(index.oid);
             }
@@ -35,8 +35,8 @@ pub fn unsuited_indexes(tables: impl Iterator<Item = Oid>, names: &Namespace) ->
 }
 
 impl Reach {
-    fn suits(&self, session: &Namespace) -> bool {
-        let styles = self.styles_that_matter(session);
+    fn suits(&self, index: &Index, session: &Namespace) -> bool {
+        let styles = self.styles_that_matter(index, session);
         self.visits.iter().all(|Visit { object, around }| {
             let has_same_style = styles.iter().all(|it| around.fixed.contains(it));
             match &session.catalog.object(*object) {
@@ -106,8 +106,8 @@ impl Reach {
         compares_alike && bare.all(|it| is_alike(&it.name))
     }
 
-    /// The settings that the session has changed, if the routines may hold a value that heeds them.
-    fn styles_that_matter(&self, session: &Namespace) -> Vec<&'static str> {
+    /// The settings in which the session differs from the index, if the routines may hold a value that heeds them.
+    fn styles_that_matter(&self, index: &Index, session: &Namespace) -> Vec<&'static str> {
         let holds_times = || self.may_hold(is_time, makes_a_time);
         let makes_a_moment = |word: &str| {
             let mut overloads = Function::named(word).iter().map(|it| it.declaration());
@@ -123,7 +123,10 @@ impl Reach {
         };
         let holds_moments = || self.may_hold(|it| it == Type::TimestampTz, makes_a_moment);
         let changed = [
-            (walk::TIME_ZONE, !session.zone.is_utc() && holds_moments()),
+            (
+                walk::TIME_ZONE,
+                session.zone.name_unless_utc() != index.zone && holds_moments(),
+            ),
             (walk::DATE_STYLE, session.dates != DateOrder::default()),
             (
                 walk::INTERVAL_STYLE,

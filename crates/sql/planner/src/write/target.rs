@@ -230,8 +230,11 @@ impl Target {
     ) -> Result<NewRow, SqlError> {
         for (position, expr) in self.generated().iter().filter(|it| !kept.contains(&it.0)) {
             let catalog = self.catalog_for(writer, vintage);
-            values[*position] =
-                catalog.compute(expr, &values, catalog::Computed::column_of(&self.table))?;
+            values[*position] = catalog.compute(
+                expr,
+                &values,
+                catalog::Computed::column_of(&self.table, *position),
+            )?;
         }
         let catalog::AdmittedRow {
             key,
@@ -592,6 +595,7 @@ mod tests {
             placed_by: 0,
             stored_labels: Vec::new(),
             personal_schemas: None,
+            zone: None,
             uniqueness: Uniqueness::NotUnique,
             state,
             method: IndexMethod::Btree,

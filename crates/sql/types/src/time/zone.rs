@@ -90,6 +90,14 @@ impl Offset {
 }
 
 /// `+01`, `+05:30` or `-04:56:02`. The alternate form always has the minutes.
+impl Offset {
+    /// The zone that always has this offset, in POSIX's notation, which counts hours to the west.
+    fn as_posix_zone(self, abbreviation: Option<&str>) -> String {
+        let (shown, west) = (self.to_string(), if self.0 < 0 { '+' } else { '-' });
+        format!("<{}>{west}{}", abbreviation.unwrap_or(&shown), &shown[1..])
+    }
+}
+
 impl fmt::Display for Offset {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (sign, seconds) = (if self.0 < 0 { '-' } else { '+' }, self.0.abs());
@@ -157,8 +165,7 @@ impl Zone {
                 .map(|hours| Offset((hours * 3600.0) as i64)),
         };
         if let Some(east) = east {
-            let (shown, west) = (east.to_string(), if east.0 < 0 { '+' } else { '-' });
-            return Some(format!("<{shown}>{west}{}", &shown[1..]));
+            return Some(east.as_posix_zone(None));
         }
         Self::named(setting).ok()?;
         let known = DATABASE.get(setting).ok();
@@ -204,6 +211,21 @@ impl Zone {
         match &self.0 {
             Rules::Fixed(offset, _) => (offset.0 == 0).then_some("UTC"),
             Rules::Changing(zone, ..) => zone.iana_name(),
+        }
+    }
+
+    /// A value of the variable `TimeZone` that gives this zone, or `None` for UTC.
+    pub fn name_unless_utc(&self) -> Option<String> {
+        match &self.0 {
+            _ if self.is_utc() => None,
+            Rules::Fixed(east, abbreviation) => {
+                let abbreviation = abbreviation.as_deref().filter(|it| !it.is_empty());
+                Some(east.as_posix_zone(abbreviation))
+            }
+            Rules::Changing(zone, _) => {
+                let name = jiff::fmt::temporal::DateTimePrinter::new().time_zone_to_string(zone);
+                Some(name.expect("a zone comes from the database or from a POSIX rule"))
+            }
         }
     }
 

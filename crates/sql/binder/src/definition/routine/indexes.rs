@@ -2,7 +2,9 @@
 //!
 //! PostgreSQL leaves such an index wrong when its function changes. Here that would strand its entries.
 
-use catalog::{Index, IndexState, Oid};
+use base::ClusterVersion;
+use catalog::{Index, IndexState, Oid, calls_a_routine};
+use types::Expr;
 
 use crate::definition::authority::may_read;
 use crate::definition::editor::Editor;
@@ -59,6 +61,16 @@ impl Editor<'_> {
                 }
             }
         }
+    }
+
+    /// The time zone for a new index or generated column to record, if its expressions call a routine.
+    ///
+    /// PostgreSQL uses each writer's zone, and so strands entries where writers differ. The zone of the
+    /// definition gives the same values wherever one zone is in use throughout.
+    pub fn zone_for<'e>(&self, expressions: impl IntoIterator<Item = &'e Expr>) -> Option<String> {
+        let is_recorded = self.names.cluster_version >= ClusterVersion::V9
+            && expressions.into_iter().any(calls_a_routine);
+        self.names.zone.name_unless_utc().filter(|_| is_recorded)
     }
 
     /// Gives each index that has new storage its [`personal_schemas`](Index::personal_schemas).

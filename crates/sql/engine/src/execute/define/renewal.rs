@@ -205,7 +205,7 @@ impl Executor {
         {
             for row in &rows {
                 let differs = |(at, value): &mut (usize, &Expr)| {
-                    let now = catalog.compute(value, row, Computed::column_of(table));
+                    let now = catalog.compute(value, row, Computed::column_of(table, *at));
                     !now.is_ok_and(|it| it == row[*at])
                 };
                 differing.extend(unproven.extract_if(.., differs).map(|(at, _)| at));

@@ -1,8 +1,8 @@
 //! Runs the routines that an index or a generated column calls.
 //!
 //! PostgreSQL takes IMMUTABLE on trust. Here an entry that came out otherwise the second time would
-//! never be removed. So these run in a session of their own, with the default settings, which can
-//! see no table and no clock.
+//! never be removed. So these run in a session of their own, which can see no table and no clock. It has
+//! the time zone that the index or the column has recorded, and otherwise the default settings.
 //!
 //! Each routine has its own owner's rights, whatever calls it. The role that writes the row needs
 //! only `EXECUTE` on those that the expression names, which is part of its statement's permit. So that a
@@ -92,8 +92,9 @@ impl Confined<'_> {
         let database = Database::clone(cluster.database(catalog.database()).ok_or_else(gone)?);
         let path = catalog.path_for(routine);
         let path = Vec::from_iter(path.into_iter().map(types::identifier::quote));
-        let path = [("search_path".to_owned(), path.join(", "))];
-        let variables = Variables::log_in(owner, &path, &[], catalog)?;
+        let mut settings = vec![("search_path".to_owned(), path.join(", "))];
+        settings.extend((self.computed.zone).map(|it| ("TimeZone".to_owned(), it.to_owned())));
+        let variables = Variables::log_in(owner, &settings, &[], catalog)?;
         let session_state = SessionState::new(self.executor, owner.clone(), database, variables);
         session_state.calls.confine(self.computed);
         Ok(session_state)

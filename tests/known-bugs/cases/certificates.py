@@ -258,3 +258,96 @@ def the_log_names_the_certificate_that_came_with_a_wrong_password(db):
         door.set_rules("hostssl all payments all md5 clientcert=verify-ca\n")
         expect(not door.admits("kept", password="wrong"), "a wrong password was taken")
         expect('certificate="payments" reason="the password is wrong"' in door.log(), door.log()[-300:])
+
+
+def with_key(door, name, algorithm):
+    """Makes a key that `key_of` can name."""
+    door.openssl(f"genpkey -algorithm {algorithm} -out {name}.key")
+    return name
+
+
+def root_signed_with(door, name, key, options):
+    door.authority(name, key_of=key)
+    door.openssl(f"x509 -in {name}.crt -key {name}.key -days 30 {options} -out resigned")
+    (door.folder / "resigned").replace(door.folder / f"{name}.crt")
+
+
+@case("promise", coordinators=1)
+def a_root_is_trusted_whatever_algorithm_it_signed_itself_with(db):
+    with door_of(db) as door:
+        p384, rsa = with_key(door, "p384", "ec -pkeyopt ec_paramgen_curve:P-384"), with_key(door, "rsa", "rsa")
+        root_signed_with(door, "usual", p384, "-sha384")
+        root_signed_with(door, "sha512", p384, "-sha512")
+        root_signed_with(door, "pss", rsa, "-sigopt rsa_padding_mode:pss -sigopt rsa_pss_saltlen:max")
+        root_signed_with(door, "md5", rsa, "-md5")
+        # It names itself as its issuer, but a key of its kind cannot have signed it.
+        door.authority("namesake", called="mismatched", key_of=rsa)
+        door.authority("mismatched", "namesake", AUTHORITY + "authorityKeyIdentifier=none")
+        for name in ("usual", "sha512", "pss", "md5", "mismatched"):
+            door.client(f"by-{name}", name)
+        door.trust("usual sha512 pss md5 mismatched")
+        door.check("roots sign themselves in many ways", admitted="by-usual by-sha512 by-pss by-md5", refused="by-mismatched")
+
+
+@case("promise", coordinators=1)
+def a_renewed_key_does_not_lengthen_a_path_and_a_key_usage_makes_a_root_an_authority(db):
+    with door_of(db) as door:
+        door.authority("old-key", None, "basicConstraints=critical,CA:true,pathlen:0", called="renewed")
+        door.authority("new-key", "old-key", called="renewed")
+        door.authority("too-deep", "new-key")
+        door.authority("signing", None, "keyUsage=keyCertSign,cRLSign")
+        door.authority("signing-branch", "signing", "keyUsage=keyCertSign,cRLSign")
+        door.authority("denied", None, CLIENT + "keyUsage=keyCertSign")
+        door.authority("silent", None, "")
+        authorities = "new-key too-deep signing signing-branch denied silent"
+        for name in authorities.split():
+            door.client(f"by-{name}", name)
+        door.trust(f"old-key {authorities}")
+        door.check("constraints are implied", admitted="by-new-key by-signing", refused="by-too-deep by-signing-branch by-denied by-silent")
+
+
+@case("promise", coordinators=1)
+def a_chain_beneath_a_p521_root_logs_in(db):
+    with door_of(db) as door:
+        door.authority("root", key_of=with_key(door, "big", "ec -pkeyopt ec_paramgen_curve:P-521"))
+        door.authority("branch", "root")
+        door.client("by-branch", "branch")
+        door.trust("root branch")
+        expect(door.admits("by-branch"), "it was refused")
+
+
+@case("promise", coordinators=1)
+def a_chain_that_keeps_a_constraint_on_directory_names_logs_in(db):
+    with door_of(db) as door:
+        door.authority("root", None, AUTHORITY + "nameConstraints=critical,permitted;dirName:bank\n[bank]\nO=bank")
+        door.issue("branch", "root", AUTHORITY, "/O=bank/CN=branch")
+        door.issue("by-branch", "branch", CLIENT, "/O=bank/CN=payments")
+        door.trust("root branch")
+        expect(door.admits("by-branch"), "it was refused")
+
+
+@case("promise", coordinators=1)
+def a_list_whose_distribution_point_is_a_directory_name_covers_its_certificates(db):
+    with door_of(db) as door:
+        door.authority("root")
+        places = {"uri": "URI:http://bank.invalid/1.crl", "directory": "dirName:place\n[place]\nCN=CRL1"}
+        lists = door.revocations("root")
+        for name, place in places.items():
+            door.authority(name, "root")
+            door.client(f"by-{name}", name, f"crlDistributionPoints=point\n[point]\nfullname={place}")
+            lists += door.revocations(name, extensions=f"issuingDistributionPoint=critical,@point\n[point]\nfullname={place}")
+        door.client("elsewhere", "directory", "crlDistributionPoints=point\n[point]\nfullname=dirName:place\n[place]\nCN=CRL2")
+        door.trust("root uri directory", lists)
+        door.check("nothing is revoked", admitted="by-uri by-directory", refused="elsewhere")
+
+
+@case("hole", coordinators=1)
+def an_international_address_is_held_to_its_authoritys_name_constraints(db):
+    with door_of(db) as door:
+        door.authority("root")
+        door.authority("branch", "root", AUTHORITY + "nameConstraints=critical,permitted;email:bank.invalid")
+        door.client("plain", "branch")
+        door.client("ascii", "branch", "subjectAltName=email:a@other.invalid")
+        door.client("international", "branch", "subjectAltName=otherName:1.3.6.1.5.5.7.8.9;UTF8:a@other.invalid")
+        door.trust("root branch")
+        door.check("addresses are constrained", admitted="plain", refused="ascii international")

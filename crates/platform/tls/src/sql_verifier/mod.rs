@@ -33,6 +33,40 @@ use crate::{Error, files};
 /// How many certificates may be tried as issuers for one client, which bounds the work that it can cause.
 const MAX_ISSUERS_TRIED: usize = 32;
 
+/// The OID of each kind of key, and those of the signatures that it can make.
+const SIGNATURES_BY_KEY: [(&str, &[&str]); 5] = [
+    // RSA, with MD5, SHA-1, PSS or SHA-2.
+    (
+        "1.2.840.113549.1.1.1",
+        &[
+            "1.2.840.113549.1.1.4",
+            "1.2.840.113549.1.1.5",
+            "1.3.14.3.2.29",
+            "1.2.840.113549.1.1.10",
+            "1.2.840.113549.1.1.11",
+            "1.2.840.113549.1.1.12",
+            "1.2.840.113549.1.1.13",
+            "1.2.840.113549.1.1.14",
+        ],
+    ),
+    // RSA for PSS alone.
+    ("1.2.840.113549.1.1.10", &["1.2.840.113549.1.1.10"]),
+    // ECDSA, with SHA-1 or SHA-2.
+    (
+        "1.2.840.10045.2.1",
+        &[
+            "1.2.840.10045.4.1",
+            "1.2.840.10045.4.3.1",
+            "1.2.840.10045.4.3.2",
+            "1.2.840.10045.4.3.3",
+            "1.2.840.10045.4.3.4",
+        ],
+    ),
+    // Ed25519 and Ed448.
+    ("1.3.101.112", &["1.3.101.112"]),
+    ("1.3.101.113", &["1.3.101.113"]),
+];
+
 /// The default trusts no authority, and so refuses every certificate.
 #[derive(Debug, Default)]
 pub(crate) struct SqlVerifier {
@@ -119,12 +153,15 @@ impl<'a> Search<'a> {
         let intermediates = encoded.get(1..chain.len() - 1).unwrap_or_default();
         let verifier = caller_verifier(root_store(&[root])?)?;
         verifier.verify_client_cert(&encoded[0], intermediates, self.now)?;
-        // webpki may have found a shorter way, so each link is checked here. The root is its own issuer.
-        let issuers = chain.iter().skip(1).chain(chain.last());
-        for (certificate, issuer) in chain.iter().zip(issuers) {
+        // webpki may have found a shorter way, so each link is checked here.
+        for (certificate, issuer) in chain.iter().zip(&chain[1..]) {
             let key = Some(issuer.public_key());
             (certificate.verify_signature(key)).map_err(|_| CertificateError::BadSignature)?;
-            if let Some(revocations) = self.revocations {
+        }
+        if let Some(revocations) = self.revocations {
+            // The root is its own issuer.
+            let issuers = chain.iter().skip(1).chain(chain.last());
+            for (certificate, issuer) in chain.iter().zip(issuers) {
                 revocations.check(certificate, issuer, unix_seconds(self.now))?;
             }
         }
@@ -203,8 +240,14 @@ fn is_current(certificate: &X509Certificate, now: UnixTime) -> bool {
     (validity.not_before.timestamp()..validity.not_after.timestamp()).contains(&unix_seconds(now))
 }
 
+/// Like OpenSSL, this does not verify the signature, since a root is trusted for being in the file. It asks only
+/// that the certificate names itself as its issuer, and that a key of its kind could have signed it.
 fn is_self_signed(certificate: &X509Certificate) -> bool {
-    may_have_issued(certificate, certificate) && certificate.verify_signature(None).is_ok()
+    let key = certificate.public_key().algorithm.oid().to_id_string();
+    let signature = certificate.signature_algorithm.oid().to_id_string();
+    may_have_issued(certificate, certificate)
+        && (SIGNATURES_BY_KEY.iter())
+            .any(|(kind, signatures)| *kind == key && signatures.contains(&&*signature))
 }
 
 /// Whether `certificate` names `issuer` as its issuer. That says nothing of its signature.
@@ -259,7 +302,11 @@ impl IssuerName {
 }
 
 /// A name in the form in which X.509 compares names, which ignores case and extra spaces.
+/// One that is not in Unicode matches only its own bytes.
 fn canonical(name: &X509Name) -> String {
-    let name = name.to_string().to_ascii_lowercase();
+    let Ok(name) = name.to_string_with_registry(x509_parser::objects::oid_registry()) else {
+        return format!("{:?}", name.as_raw());
+    };
+    let name = name.to_ascii_lowercase();
     Vec::from_iter(name.split_ascii_whitespace()).join(" ")
 }

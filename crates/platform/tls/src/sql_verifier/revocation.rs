@@ -42,7 +42,15 @@ struct Scope {
     omits_authorities: bool,
     omits_clients: bool,
     /// If given, it covers only the certificates that name one of these places.
-    places: Option<Vec<String>>,
+    places: Option<Vec<Place>>,
+}
+
+/// A name of a distribution point.
+#[derive(Debug, PartialEq)]
+enum Place {
+    Uri(String),
+    /// A directory name, in DER.
+    Directory(Vec<u8>),
 }
 
 impl Revocations {
@@ -147,7 +155,7 @@ impl Scope {
                     scope = Self {
                         omits_authorities: point.only_contains_user_certs,
                         omits_clients: point.only_contains_ca_certs,
-                        places: point.distribution_point.as_ref().map(uris),
+                        places: point.distribution_point.as_ref().map(names_of),
                     };
                 }
                 ParsedExtension::AuthorityKeyIdentifier(_) => {}
@@ -165,28 +173,32 @@ impl Scope {
 }
 
 /// Where `certificate` says that its lists are. `None` if they are split by reason, or come from another issuer.
-fn places_named_by(certificate: &X509Certificate) -> Option<Vec<String>> {
+fn places_named_by(certificate: &X509Certificate) -> Option<Vec<Place>> {
+    let is_issuer = |name: &GeneralName| matches!(name, GeneralName::DirectoryName(name) if name.as_raw() == certificate.issuer().as_raw());
     let mut places = Vec::new();
     for extension in certificate.extensions() {
         if let ParsedExtension::CRLDistributionPoints(points) = extension.parsed_extension() {
             for point in points.iter() {
-                if point.reasons.is_some() || point.crl_issuer.is_some() {
+                let is_indirect =
+                    (point.crl_issuer.as_ref()).is_some_and(|names| !names.iter().any(is_issuer));
+                if point.reasons.is_some() || is_indirect {
                     return None;
                 }
-                places.extend(point.distribution_point.iter().flat_map(uris));
+                places.extend(point.distribution_point.iter().flat_map(names_of));
             }
         }
     }
     Some(places)
 }
 
-fn uris(place: &DistributionPointName) -> Vec<String> {
+fn names_of(place: &DistributionPointName) -> Vec<Place> {
     let DistributionPointName::FullName(names) = place else {
         return Vec::new();
     };
-    let uris = names.iter().filter_map(|name| match name {
-        GeneralName::URI(uri) => Some((*uri).to_owned()),
+    let places = names.iter().filter_map(|name| match name {
+        GeneralName::URI(uri) => Some(Place::Uri((*uri).to_owned())),
+        GeneralName::DirectoryName(name) => Some(Place::Directory(name.as_raw().to_vec())),
         _ => None,
     });
-    uris.collect()
+    places.collect()
 }

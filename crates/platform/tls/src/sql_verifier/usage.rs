@@ -2,7 +2,9 @@
 
 use rustls::CertificateError;
 use x509_parser::oid_registry::{self as oids, Oid};
-use x509_parser::prelude::{GeneralName, ParsedExtension, X509Certificate, X509Version};
+use x509_parser::prelude::{
+    GeneralName, NameConstraints, ParsedExtension, X509Certificate, X509Version,
+};
 
 /// The extensions for address blocks, AS numbers and proxies. OpenSSL enforces them even if they are not critical.
 const NEVER_IGNORED: [&str; 3] = [
@@ -10,6 +12,8 @@ const NEVER_IGNORED: [&str; 3] = [
     "1.3.6.1.5.5.7.1.8",
     "1.3.6.1.5.5.7.1.14",
 ];
+
+const SMTP_UTF8_MAILBOX: &str = "1.3.6.1.5.5.7.8.9";
 
 /// The extensions that are enforced here or by webpki, and so may be critical.
 const UNDERSTOOD: [Oid<'static>; 6] = [
@@ -39,12 +43,21 @@ pub(super) fn check(chain: &[&X509Certificate]) -> Result<(), CertificateError> 
                 return Err(CertificateError::InvalidPurpose);
             }
         }
-        // A root of version 1 has no extensions by which to say that it is an authority.
-        if depth > 0 && !certificate.is_ca() && certificate.version() != X509Version::V1 {
+        let is_root = depth + 1 == chain.len();
+        let is_authority = certificate.is_ca() || is_root && is_implied_authority(certificate);
+        if depth > 0 && !is_authority {
             return Err(CertificateError::InvalidPurpose);
         }
     }
     Ok(())
+}
+
+/// Whether a root counts as an authority without basic constraints. One of version 1 can have no extensions,
+/// and a later one may say so by its key usage alone.
+fn is_implied_authority(root: &X509Certificate) -> bool {
+    root.version() == X509Version::V1
+        || matches!(root.basic_constraints(), Ok(None))
+            && matches!(root.key_usage(), Ok(Some(usage)) if usage.value.key_cert_sign())
 }
 
 /// Whether `extension` lets its certificate vouch for those `beneath` it, or sign for a client if there are none.
@@ -54,15 +67,42 @@ fn allows(extension: &ParsedExtension, beneath: &[&X509Certificate]) -> bool {
         (ParsedExtension::KeyUsage(usage), []) => usage.digital_signature(),
         (ParsedExtension::KeyUsage(usage), _) => usage.key_cert_sign(),
         (ParsedExtension::NSCertType(usage), []) => usage.ssl_client(),
-        (ParsedExtension::BasicConstraints(constraints), [_, intermediates @ ..]) => (constraints
-            .path_len_constraint)
-            .is_none_or(|most| intermediates.len() <= most as usize),
-        (ParsedExtension::NameConstraints(_), [client, ..]) => {
+        (ParsedExtension::BasicConstraints(constraints), [_, intermediates @ ..]) => {
+            // An authority's certificate for its own next key does not lengthen the path.
+            let others =
+                (intermediates.iter()).filter(|it| it.subject().as_raw() != it.issuer().as_raw());
+            (constraints.path_len_constraint).is_none_or(|most| others.count() <= most as usize)
+        }
+        (ParsedExtension::NameConstraints(constraints), [client, ..]) => {
             let has_address = |it: &&X509Certificate| it.subject().iter_email().next().is_some();
-            !beneath.iter().any(has_address) && !names_a_host_in_its_subject(client)
+            let is_unchecked = beneath.iter().any(has_address)
+                || names_a_host_in_its_subject(client)
+                || limits_addresses(constraints)
+                    && beneath.iter().copied().any(has_international_address);
+            !is_unchecked
         }
         _ => true,
     }
+}
+
+fn limits_addresses(constraints: &NameConstraints) -> bool {
+    let subtrees = [
+        &constraints.permitted_subtrees,
+        &constraints.excluded_subtrees,
+    ];
+    (subtrees.into_iter().flatten().flatten()).any(|it| {
+        matches!(
+            it.base,
+            GeneralName::RFC822Name(_) | GeneralName::Invalid(..)
+        )
+    })
+}
+
+/// OpenSSL holds such an alternative name to the constraints on email addresses, and webpki cannot.
+fn has_international_address(certificate: &X509Certificate) -> bool {
+    let alternatives = certificate.subject_alternative_name().ok().flatten();
+    let mut alternatives = alternatives.iter().flat_map(|it| &it.value.general_names);
+    alternatives.any(|name| matches!(name, GeneralName::OtherName(oid, _) if oid.to_id_string() == SMTP_UTF8_MAILBOX))
 }
 
 /// OpenSSL holds such a common name to the constraints on host names, and webpki cannot.

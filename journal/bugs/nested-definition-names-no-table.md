@@ -12,4 +12,4 @@ Status: mended
 
 **Test.** `audit_log::the_audit_log_names_what_a_nested_definition_reads_and_changes`. The cluster test of the audit expects `public.accounts` where it expected the name as it was typed.
 
-**Cost.** A nested definition that cannot be bound is logged with no objects.
+**Cost.** A nested definition that cannot be bound was logged with no objects, which was [a bug of its own](failed-nested-definition-names-no-table.md).

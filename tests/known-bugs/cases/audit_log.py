@@ -4,7 +4,7 @@ import random
 import re
 
 from rig import case, expect
-from steps import users
+from steps import routine, users
 
 SECRET = "7357"
 TABLES = [f"marks_{letter}" for letter in "abcdef"]
@@ -127,3 +127,53 @@ def a_superuser_can_exempt_a_role_from_the_audit_of_all(db):
     admin("ALTER ROLE ALL SET pgaudit.log = 'all'")
     teller = db.session(user="teller", password="for-this-case")
     expect(logged(db, teller, "DELETE FROM cards") == (None, []), "it is audited")
+
+
+@case("hole", control=False, coordinators=1)
+def the_log_says_what_was_refused_in_the_arguments_of_a_raise(db):
+    admin, teller = audited_teller(db, "none")
+    admin("CREATE TABLE vault (number int)")
+    for body in [
+        "PERFORM (SELECT number FROM vault)",
+        "RAISE NOTICE '%', (SELECT number FROM vault)",
+        "EXECUTE E'SELECT ''hunter2'' FROM vault -- at RAISE\\n'",
+    ]:
+        before = len(db.log("coordinator-1"))
+        expect(teller.error(f"DO $$ BEGIN {body}; END $$") == "42501", "it was not refused")
+        log = db.log("coordinator-1")[before:]
+        expect("permission denied for table vault" in log and "hunter2" not in log, f"{body}: {log[-120:]}")
+
+
+@case("hole", control=False, coordinators=1)
+def the_audit_log_names_the_table_of_a_nested_definition_that_fails(db):
+    admin, teller = audited_teller(db, "ddl, write")
+    admin("CREATE TABLE vault (number int)", routine("veto() RETURNS event_trigger", "BEGIN RAISE 'no'; END"))
+    admin("CREATE EVENT TRIGGER veto ON ddl_command_start WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION veto()")
+    unnamed = []
+    for definition, table in [("TRUNCATE cards", "cards"), ("DROP TABLE vault", "vault"), ("ALTER TABLE cards ADD n int", "cards")]:
+        _, lines = logged(db, teller, f"DO $$ BEGIN {definition}; EXCEPTION WHEN others THEN NULL; END $$")
+        unnamed += [] if table in str(lines) else [(definition, lines)]
+    expect(not unnamed, unnamed)
+
+
+@case("hole", control=False, coordinators=1)
+def the_audit_log_names_the_table_of_a_nested_definition_that_times_out(db):
+    admin, teller = audited_teller(db, "ddl")
+    admin("BEGIN", "LOCK cards")
+    teller("SET statement_timeout = '2s'")
+    error, lines = logged(db, teller, "DO $$ BEGIN DROP TABLE cards; END $$")
+    expect(error == "57014" and "cards" in str(lines), (error, lines))
+
+
+@case("hole", control=False, coordinators=1)
+def no_log_shows_the_arguments_of_an_execute_that_says_password(db):
+    admin, _ = audited_teller(db, "write")
+    admin("ALTER TABLE cards ADD password text", "ALTER ROLE teller SET ledgerline.log_literals = on")
+    teller = db.session(user="teller", password="for-this-case")
+    teller("PREPARE by_column (text) AS UPDATE cards SET password = $1")
+    teller("PREPARE by_comment (text) AS UPDATE cards SET number = $1 /* password */")
+    teller("PREPARE plain (text) AS UPDATE cards SET number = $1")
+    teller("PREPARE set_password (text) AS UPDATE cards SET number = $1")
+    runs = ["by_column ('hunter2')", "by_comment ('hunter2')", "plain ('hunter2') /* reset_password */", "set_password ('hunter2')"]
+    shown = [(run, lines) for run in runs if "hunter2" in str(lines := logged(db, teller, f"EXECUTE {run}")[1])]
+    expect(not shown, shown)

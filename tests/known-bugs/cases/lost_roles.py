@@ -1,7 +1,7 @@
 """A session keeps nothing of a role or a right that has been taken from it."""
 
 from rig import case, expect
-from steps import routine, users
+from steps import attempt, routine, users
 
 
 @case("hole", coordinators=1)
@@ -44,3 +44,33 @@ def a_new_temporary_table_does_not_commit_after_its_owner_has_lost_the_right_to_
     clerk("BEGIN", "CREATE TEMP TABLE scratch (n int)")
     admin("REVOKE TEMP ON DATABASE ledgerline FROM PUBLIC")
     expect(clerk.error("COMMIT"), "it committed")
+
+
+@case("hole", coordinators=1)
+def a_temporary_function_that_a_definer_made_lends_no_rights_after_its_owners_objects_are_dropped(db):
+    admin, analyst = users(db, "analyst")
+    admin("CREATE ROLE emergency IN ROLE pg_read_all_data ROLE analyst", "GRANT CREATE ON SCHEMA public TO emergency")
+    admin("CREATE TABLE cards AS SELECT 42 AS number")
+    peek = "CREATE FUNCTION pg_temp.peek() RETURNS int SECURITY DEFINER LANGUAGE sql AS 'TABLE public.cards'"
+    analyst("SET ROLE emergency", routine("make() RETURNS void SECURITY DEFINER", f"BEGIN {peek}; END"), "RESET ROLE")
+    admin("REVOKE emergency FROM analyst")
+    attempt(analyst, "SELECT make()")
+    admin("DROP OWNED BY emergency", "UPDATE cards SET number = 43")
+    expect(analyst.error("SELECT pg_temp.peek()"), "it still reads with the rights of the role that was lost")
+
+
+@case("hole", coordinators=1)
+def a_temporary_view_that_a_definer_made_for_an_outsider_follows_its_owners_objects(db):
+    admin, owner, clerk, _ = users(db, "keeper", "clerk", "heir")
+    admin("CREATE TABLE cards AS SELECT 42 AS number", "GRANT SELECT ON cards TO keeper")
+    show = routine("show() RETURNS void SECURITY DEFINER", "BEGIN CREATE TEMP VIEW shown AS TABLE cards; GRANT SELECT ON shown TO clerk; END")
+    owner("CREATE TABLE own (n int)", show)
+    clerk("SELECT show()")
+    owner("DROP FUNCTION show", show)
+    expect(clerk("TABLE shown") == [(42,)], "a migration of its maker took the view away")
+    admin("REASSIGN OWNED BY keeper TO heir")
+    expect(clerk.error("TABLE shown") == "42501", "it still reads with the rights of its former owner")
+    admin("DROP FUNCTION show")
+    owner(show)
+    expect(clerk.error("TABLE shown") == "42501", "a new routine of its former owner gave the view its rights again")
+    expect(clerk("DISCARD TEMP", "SELECT show()", "TABLE shown") == [(42,)], "a new view is refused too")

@@ -24,6 +24,18 @@ use types::{Provenance, SqlError, SqlState};
 
 use crate::{Failure, SessionState};
 
+/// The `schema_oid` that marks a refusal as a routine's own. No schema has that OID, and only an error about a
+/// constraint has any other use for the field.
+const RAISED_BY_A_ROUTINE: Option<u32> = Some(0);
+
+/// Marks the error of a `RAISE`, so that its message stays out of the log of refusals.
+pub(crate) fn mark_as_raised(mut error: SqlError) -> SqlError {
+    if error.state == SqlState::INSUFFICIENT_PRIVILEGE {
+        error.schema_oid = RAISED_BY_A_ROUTINE;
+    }
+    error
+}
+
 /// What a session knows about privileges, beyond its transaction's snapshot.
 #[derive(Default)]
 pub struct Clearance {
@@ -276,9 +288,9 @@ impl SessionState {
             let (user, database) = (&self.login.name, &self.database);
             // A routine's own message may hold any values.
             let innermost = error.context.as_deref().and_then(|it| it.lines().next());
-            let reason = match innermost {
-                Some(place) if place.ends_with(" at RAISE") => place,
-                _ => &error.message,
+            let reason = match error.schema_oid == RAISED_BY_A_ROUTINE {
+                true => innermost.unwrap_or("RAISE"),
+                false => &error.message,
             };
             let connection = self.connection_id;
             tracing::warn!(target: "audit", ?user, ?role, ?database, connection, ?reason, "refused");

@@ -84,7 +84,7 @@ pub struct SessionState {
     /// Shared only with whoever asks its thread which transactions use a relation.
     pub(crate) draft: Rc<RefCell<Draft>>,
     pub(crate) clearance: RefCell<Clearance>,
-    /// It only grows, so no rollback or retry touches it.
+    /// It forgets only owners whose objects are gone for good, so no rollback or retry touches it.
     pub(crate) temporary_owners: crate::temporary_owners::TemporaryOwners,
     /// When the block was opened, by this coordinator's wall clock: what `now()` gives.
     pub(crate) block_time: Cell<time::Timestamp>,

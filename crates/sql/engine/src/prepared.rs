@@ -60,6 +60,11 @@ impl Prepared {
         &self.statement
     }
 
+    /// Whether no view or log may show its constants.
+    pub fn is_secret(&self) -> bool {
+        self.counted.with_literals().is_none()
+    }
+
     pub fn is_spelled(&self, text: &str) -> bool {
         self.counted.is_spelled(text)
     }

@@ -105,6 +105,13 @@ impl Wording {
     }
 
     /// The statement that consists of `tokens`, which are some of those of `text`.
+    /// Sees to it that `text` [is secret](Self::is_secret), for a statement that was cut from a text which was.
+    pub fn make_secret(text: &mut String) {
+        if !Self::is_secret(text) {
+            text.push_str("\n/* password */");
+        }
+    }
+
     fn of(text: &str, tokens: &[ScanToken], is_secret: bool, whole: Arc<str>) -> Self {
         let (first, last) = (&tokens[0], &tokens[tokens.len() - 1]);
         let sent = &text[span(first).start..span(last).end];

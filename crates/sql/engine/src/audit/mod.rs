@@ -8,10 +8,11 @@
 //! | a client's | `Session::note_begun` | before it runs |
 //! | a client's that follows a template | `Session::commit_pipeline` | before its commit is sent, since until then it may be given up |
 //! | one in a routine or a trigger | `Nest::run` | before it runs. An audited session's calls follow no templates |
-//! | a definition in a routine or a trigger | `Executor::define` | once it is bound, and before it changes anything |
+//! | a definition in a routine or a trigger | `Executor::define` | once it is bound or has failed, and before it changes anything |
 //!
 //! [`stats::Activity::is_first_run`] keeps an unseen retry from logging its statements again.
 
+mod definition_attempt;
 mod kinds;
 mod stored_settings;
 
@@ -27,6 +28,7 @@ use parser::ast::definition::{Command, Definition};
 use planner::Plan;
 use types::Value;
 
+pub use self::definition_attempt::DefinitionAttempt;
 pub use self::kinds::Kinds;
 pub use self::stored_settings::heeded;
 use crate::{Origin, Prepared, SessionState};
@@ -42,6 +44,16 @@ pub struct Entry {
     parameters: Option<String>,
     /// For a statement in a routine, whose text is not kept: the objects that it names.
     objects: Option<String>,
+}
+
+impl Entry {
+    pub fn without_literals(self) -> Self {
+        Self {
+            original: None,
+            parameters: None,
+            ..self
+        }
+    }
 }
 
 impl SessionState {
@@ -127,17 +139,6 @@ impl SessionState {
         // Each expression of PL/pgSQL is a query.
         if kinds != Kinds::READ || !objects.is_empty() {
             self.audit_objects(kinds, command, &objects);
-        }
-    }
-
-    /// Logs a definition, if an audited session's routine runs it. `settled` is `None` if it could not be bound.
-    pub(crate) fn audit_if_nested(&self, definition: &Definition, settled: Option<&Settled>) {
-        if self.is_audited()
-            && !self.calls.is_at_top()
-            && let Some(kinds) = self.audited_kinds_of_definition(definition)
-        {
-            let objects = settled.map(|it| objects_of(definition, it));
-            self.audit_objects(kinds, definition.tag, &objects.unwrap_or_default());
         }
     }
 

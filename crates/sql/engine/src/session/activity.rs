@@ -40,14 +40,25 @@ impl Session {
         });
     }
 
-    /// An EXECUTE counts as the statement that it names.
-    pub fn note_begun(&self, prepared: &Prepared, origin: Origin<'_>, parameters: &[Value]) {
+    /// An EXECUTE counts as the statement that it names. `is_secret` says whether that EXECUTE's own text
+    /// forbids showing its arguments.
+    pub fn note_begun(
+        &self,
+        prepared: &Prepared,
+        origin: Origin<'_>,
+        parameters: &[Value],
+        is_secret: bool,
+    ) {
         if matches!(prepared.statement(), Statement::Execute(_)) {
             return;
         }
         let state = &self.session_state;
         if let Some(entry) = state.audit_entry(prepared, origin, parameters) {
-            state.audit(&entry);
+            state.audit(&if is_secret {
+                entry.without_literals()
+            } else {
+                entry
+            });
         }
         let (scope, slow) = state.variables.scope(state.database_oid);
         let original = match origin {

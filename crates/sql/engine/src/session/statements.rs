@@ -207,13 +207,21 @@ impl Session {
         }
     }
 
-    /// Runs PREPARE.
-    pub async fn prepare_by_sql(&mut self, prepare: &Prepare) -> Result<(), Failure> {
+    /// Runs PREPARE. If that `is_secret`, so is the statement that it prepares.
+    pub async fn prepare_by_sql(
+        &mut self,
+        prepare: &Prepare,
+        is_secret: bool,
+    ) -> Result<(), Failure> {
         let names = self.names().await?;
         let declared =
             (prepare.types.iter()).map(|it| binder::parameter_type(&names, it).map(Some));
         let declared = declared.collect::<Result<Vec<_>, SqlError>>()?;
-        self.prepare(&prepare.name, &prepare.text, &declared).await
+        let mut text = prepare.text.clone();
+        if is_secret {
+            parser::Wording::make_secret(&mut text);
+        }
+        self.prepare(&prepare.name, &text, &declared).await
     }
 
     /// The statement that EXECUTE names, and the parameters that it gives that.

@@ -105,8 +105,12 @@ impl Connection<'_> {
         let stage = self.progress.portals.cursor(name)?.stage.clone();
         let count = match unstarted_query(&stage) {
             Some(call) => {
-                self.session
-                    .note_begun(call.prepared, call.origin, call.parameters);
+                self.session.note_begun(
+                    call.prepared,
+                    call.origin,
+                    call.parameters,
+                    call.has_secret_arguments,
+                );
                 let (cursor, count) = self.open_and_fetch(call, wanted, &mut rows).await?;
                 (self.session).note_ended(call.prepared, CommandTag::Select(count));
                 self.progress.portals.advance(name, Stage::Open(cursor));
@@ -153,8 +157,12 @@ impl Connection<'_> {
         let Some(call) = unstarted_query(&stage) else {
             return Ok(());
         };
-        self.session
-            .note_begun(call.prepared, call.origin, call.parameters);
+        self.session.note_begun(
+            call.prepared,
+            call.origin,
+            call.parameters,
+            call.has_secret_arguments,
+        );
         let cursor = self.open(call).await?;
         (self.session).note_ended(call.prepared, CommandTag::Select(0));
         self.progress.portals.advance(name, Stage::Open(cursor));

@@ -23,6 +23,8 @@ pub struct Call<'a> {
     pub prepared: &'a Prepared,
     pub origin: Origin<'a>,
     pub parameters: &'a Arc<[Value]>,
+    /// Whether it is run by an EXECUTE whose own text forbids logging its arguments.
+    pub has_secret_arguments: bool,
 }
 
 impl<'a> From<&'a SimpleStatement> for Call<'a> {
@@ -31,6 +33,7 @@ impl<'a> From<&'a SimpleStatement> for Call<'a> {
             prepared: &statement.prepared,
             origin: statement.origin(),
             parameters: &statement.literals,
+            has_secret_arguments: false,
         }
     }
 }
@@ -68,6 +71,7 @@ impl BoundStatement {
             prepared: self.statement.prepared.as_deref()?,
             origin: Origin::Bound(&self.statement.description),
             parameters: &self.parameters,
+            has_secret_arguments: false,
         })
     }
 }

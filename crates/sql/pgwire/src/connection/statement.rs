@@ -31,8 +31,12 @@ impl Connection<'_> {
         rows: &mut Rows<'_>,
     ) -> Result<CommandTag, Error> {
         self.dismissal.begin_statement(call.prepared)?;
-        self.session
-            .note_begun(call.prepared, call.origin, call.parameters);
+        self.session.note_begun(
+            call.prepared,
+            call.origin,
+            call.parameters,
+            call.has_secret_arguments,
+        );
         self.session.admit(call.prepared)?;
         let statement = call.prepared.statement();
         if !matches!(statement, Statement::Session(_) | Statement::Cursor(_)) {
@@ -46,10 +50,10 @@ impl Connection<'_> {
             // These are boxed so that they do not swell the future of every other statement.
             Statement::Declare(declare) => Box::pin(self.declare(&declare.name, call)).await,
             Statement::Cursor(statement) => Box::pin(self.use_cursor(statement, rows)).await,
-            Statement::Prepare(prepare) => Box::pin(self.prepare_by_sql(prepare)).await,
-            Statement::Execute(execute) => {
-                Box::pin(self.execute_by_sql(execute, call.origin, rows)).await
+            Statement::Prepare(prepare) => {
+                Box::pin(self.prepare_by_sql(prepare, call.prepared.is_secret())).await
             }
+            Statement::Execute(execute) => Box::pin(self.execute_by_sql(execute, call, rows)).await,
             Statement::CopyIn(copy) => Box::pin(self.copy_in(call.prepared, &copy.options)).await,
             Statement::CopyOut(copy) => Box::pin(self.copy_out(call, &copy.options)).await,
             _ => self.run_on_data(call, rows).await,
@@ -167,17 +171,27 @@ impl Connection<'_> {
         Ok(completion.tag)
     }
 
-    async fn prepare_by_sql(&mut self, prepare: &Prepare) -> Result<CommandTag, Error> {
+    async fn prepare_by_sql(
+        &mut self,
+        prepare: &Prepare,
+        is_secret: bool,
+    ) -> Result<CommandTag, Error> {
         let host = &self.service.host;
         let stop = interruption(host, &self.seat, self.time_left());
-        interruptible(host, self.session.prepare_by_sql(prepare), stop, self.input).await?;
+        interruptible(
+            host,
+            self.session.prepare_by_sql(prepare, is_secret),
+            stop,
+            self.input,
+        )
+        .await?;
         Ok(CommandTag::Plain("PREPARE"))
     }
 
     async fn execute_by_sql(
         &mut self,
         execute: &Execute,
-        origin: Origin<'_>,
+        outer: Call<'_>,
         rows: &mut Rows<'_>,
     ) -> Result<CommandTag, Error> {
         let host = &self.service.host;
@@ -190,14 +204,15 @@ impl Connection<'_> {
         };
         // A driver can give any statement a name, even an EXECUTE of that name.
         let is_runnable = |it: &Call<'_>| !matches!(it.prepared.statement(), Statement::Execute(_));
-        let Some(call) = bound.call().filter(is_runnable) else {
+        let Some(mut call) = bound.call().filter(is_runnable) else {
             return Err(SqlError::unsupported("EXECUTE of this kind of statement").into());
         };
-        if let Origin::Bound(told) = origin
+        if let Origin::Bound(told) = outer.origin
             && !engine::have_one_shape(told, &bound.statement.description)
         {
             return Err(SqlError::result_type_changed().into());
         }
+        call.has_secret_arguments = outer.prepared.is_secret();
         self.run(call, rows).await
     }
 
@@ -218,6 +233,7 @@ impl Connection<'_> {
             prepared,
             origin,
             parameters,
+            has_secret_arguments: _,
         } = call;
         let lookahead = self.progress.lookahead();
         // Boxed, since the futures around it are copied whole at every step, even one that runs nothing.

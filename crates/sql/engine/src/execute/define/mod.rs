@@ -28,7 +28,8 @@ pub use renewal::Renewals;
 pub use under_way::Definitions;
 
 use super::Executor;
-use crate::{Cause, CommandTag, Failure, RowSink, SessionState, variables};
+use crate::audit::DefinitionAttempt;
+use crate::{CommandTag, Failure, RowSink, SessionState, variables};
 
 impl Executor {
     pub(super) async fn define(
@@ -49,18 +50,15 @@ impl Executor {
             txn,
         );
         let request = request(Step::Run(command), session_state);
-        let mut settled = author.settle(&request).await.inspect_err(|failure| {
-            if failure.cause == Cause::Refused {
-                session_state.audit_if_nested(definition, None);
-            }
-        })?;
-        if Box::pin(self.fire_before((definition.tag, &settled), session_state, author.txn)).await?
-        {
+        let mut attempt = DefinitionAttempt::begin(definition, session_state);
+        let mut settled = attempt.observe(author.settle(&request).await)?;
+        let firing =
+            Box::pin(self.fire_before((definition.tag, &settled), session_state, author.txn));
+        if attempt.observe(firing.await)? {
             // What the triggers have done may change what the command comes to.
-            settled = Box::pin(author.settle(&request)).await?;
+            settled = attempt.observe(Box::pin(author.settle(&request)).await)?;
         }
-        session_state.audit_if_nested(definition, Some(&settled));
-        (session_state.temporary_owners).note(session_state.login.oid, &settled);
+        attempt.log_as_bound(&settled);
         refuse_if_checks_are_pending(definition, &settled, session_state)?;
         in_use::refuse_if_in_use(definition.tag, &settled, session_state)?;
         let under_way = session_state.calls.definitions.begin(&settled);
@@ -88,6 +86,12 @@ impl Executor {
         {
             Box::pin(self.refresh(&refresh.name, &settled, session_state, author.txn)).await?;
         }
+        // No routine may run between these two, since a definition of its own would undo the note.
+        (session_state.temporary_owners).note(
+            session_state.login.oid,
+            &settled,
+            &session_state.draft.borrow(),
+        );
         author.store(&settled).await?;
         drop(under_way);
         Box::pin(self.complete(definition, &settled, session_state, txn)).await

@@ -40,7 +40,8 @@ impl Interpreter<'_, '_> {
             Level::Notice => (Severity::Notice, SqlState::SUCCESSFUL_COMPLETION),
             Level::Warning => (Severity::Warning, SqlState::WARNING),
             Level::Exception => {
-                return Err(self.report(raise, SqlState::RAISE_EXCEPTION).await?.into());
+                let error = self.report(raise, SqlState::RAISE_EXCEPTION).await?;
+                return Err(crate::authorization::mark_as_raised(error).into());
             }
         };
         let is_shown = severity >= self.nest.session_state.variables.least_severity();

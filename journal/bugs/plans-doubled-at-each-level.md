@@ -8,7 +8,7 @@ Status: mended
 
 **Cause.** A comparison of rows names a subquery twice, and the inliner copied and searched it for each naming, with no count of effort. `BETWEEN` bound its subject twice.
 
-**Fix.** Each of a body's subqueries is copied and searched once, and evaluated once for a row. Each scalar body is bound once for a statement, the statement's growth is bounded, and all of this counts its effort. From the fourth level on, `BETWEEN` gives its operands to a subquery. One with a volatile operand or in a stored definition still copies, as PostgreSQL does, up to the limit on expressions.
+**Fix.** Each of a body's subqueries is copied and searched once, and evaluated once for a row. Each scalar body is bound once for a statement, the statement's growth is bounded, and all of this counts its effort. From [the tenth level](nested-between-could-not-be-grouped.md) on, `BETWEEN` gives its operands to a subquery. One with a volatile operand or in a stored definition still copies, as PostgreSQL does, up to the limit on expressions.
 
 **Cost.** None was seen.
 

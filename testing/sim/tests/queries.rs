@@ -297,6 +297,16 @@ fn a_simple_function_costs_what_its_body_would() {
 }
 
 #[test]
+fn a_function_that_reads_a_row_by_its_key_takes_one_request_for_each_call() {
+    tell(Settings::default(), async |_, _, mut db| {
+        let function = "CREATE FUNCTION email_of(int) RETURNS text LANGUAGE sql STABLE AS 'SELECT email FROM accounts WHERE id = $1'";
+        db.execute(function).await.unwrap();
+        let (requests, round_trips) = cost(&mut db, "SELECT email_of(id) FROM jobs").await;
+        assert_eq!((requests, round_trips), (SHARDS + 60, 1 + 60));
+    });
+}
+
+#[test]
 fn a_first_page_of_groups_reads_only_its_own_rows() {
     tell(Settings::default(), async |_, _, mut db| {
         db.execute("ANALYZE").await.unwrap();

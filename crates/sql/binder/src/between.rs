@@ -1,8 +1,8 @@
 //! `BETWEEN`, which is two comparisons of its subject, or four if it is `SYMMETRIC`.
 //!
 //! As in PostgreSQL, the subject is bound again for each comparison, so that keys and indexes can serve them.
-//! A `BETWEEN` within the subject of another would thus double the statement at each level. So beyond
-//! the first few levels the operands are bound once, and given to a subquery that compares them:
+//! A `BETWEEN` within the subject of another would thus double the statement at each level. So once
+//! the copies have grown many, the operands are bound once, and given to a subquery that compares them:
 //!
 //! ```text
 //! x BETWEEN a AND b   =>   (SELECT $1 >= $2 AND $1 <= $3) given x, a, b
@@ -16,8 +16,8 @@ use crate::algebra::{Relation, SubqueryKind};
 use crate::comparison::boolean;
 use crate::scope::{Capture, Clause, Scope, Typed};
 
-/// So many `BETWEEN`s may lie within each other before the next shares its operands.
-const MAX_COPYING_LEVELS: usize = 3;
+/// An operand is copied unless it has been bound to more `BETWEEN`s than this. Nine levels stay within it.
+const MAX_COPIED_BETWEENS: usize = 256;
 
 #[derive(Clone, Copy)]
 pub enum Bounds {
@@ -44,38 +44,39 @@ impl Bounds {
 
 impl Scope<'_> {
     /// `operands` are the subject and then its two bounds.
-    pub fn between(&mut self, operands: &[Expression; 3], bounds: Bounds) -> Bound<Typed> {
-        let is_deep = self.inputs.betweens >= MAX_COPYING_LEVELS
-            && !matches!(self.clause(), Clause::Stored(_))
-            && !matches!(operands[0], Expression::Row(_));
+    pub fn between(&mut self, written: &[Expression; 3], bounds: Bounds) -> Bound<Typed> {
         self.inputs.betweens += 1;
-        let test = match is_deep {
-            true => self.between_shared(operands, bounds),
-            false => {
-                bounds.test(|operator, place| self.infix(operator, &operands[0], &operands[place]))
+        if matches!(self.clause(), Clause::Stored(_)) || matches!(written[0], Expression::Row(_)) {
+            return bounds
+                .test(|operator, place| self.infix(operator, &written[0], &written[place]));
+        }
+        let (copied, others) = written.split_at(match bounds {
+            Bounds::InOrder => 1,
+            Bounds::EitherWay => written.len(),
+        });
+        let betweens_before = self.inputs.betweens;
+        let mut operands = self.bind_all(copied)?;
+        if self.inputs.betweens - betweens_before > MAX_COPIED_BETWEENS {
+            operands.extend(self.bind_all(others)?);
+            let must_repeat = |it: &Typed| {
+                self.is_unrepeatable(&it.expr) || it.expr.contains(&Operation::returns_set)
+            };
+            if !operands.iter().any(must_repeat) {
+                return self.between_shared(operands, bounds);
             }
-        };
-        self.inputs.betweens -= 1;
-        test
+        }
+        let mut unused = Vec::from_iter(operands.into_iter().map(Some));
+        bounds.test(|operator, place| {
+            let mut pair = Vec::new();
+            for at in [0, place] {
+                let bound = unused.get_mut(at).and_then(Option::take);
+                pair.push(bound.map_or_else(|| self.bind(&written[at]), Ok)?);
+            }
+            self.apply_operator(operator, pair)
+        })
     }
 
-    fn between_shared(&mut self, written: &[Expression; 3], bounds: Bounds) -> Bound<Typed> {
-        let mut operands = self.bind_all(written)?;
-        let must_repeat = |it: &Typed| {
-            self.is_unrepeatable(&it.expr) || it.expr.contains(&Operation::returns_set)
-        };
-        if operands.iter().any(must_repeat) {
-            let mut unused = Vec::from_iter(operands.into_iter().map(Some));
-            return bounds.test(|operator, place| {
-                let pair = [0, place].map(|it| {
-                    unused[it]
-                        .take()
-                        .map_or_else(|| self.bind(&written[it]), Ok)
-                });
-                let pair = pair.into_iter().collect::<Bound<_>>()?;
-                self.apply_operator(operator, pair)
-            });
-        }
+    fn between_shared(&mut self, mut operands: Vec<Typed>, bounds: Bounds) -> Bound<Typed> {
         let mut captures = Vec::new();
         for operand in operands.iter_mut().filter(|it| it.ty.is_some()) {
             let slot = self.inputs.slot();

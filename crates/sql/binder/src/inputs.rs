@@ -38,7 +38,7 @@ pub struct Inputs {
     pub variables: Vec<usize>,
     /// See [`crate::BoundStatement::variable_uses`].
     pub variable_uses: Vec<usize>,
-    /// How many `BETWEEN`s are around what is being bound.
+    /// How many `BETWEEN`s have been bound, counting each copy.
     pub betweens: usize,
     /// See [`crate::BoundStatement::input_checks`].
     pub checks: Vec<Expr>,

@@ -488,6 +488,11 @@ impl PlanContext {
         self.runs_any(root, Operator::locks)
     }
 
+    /// Whether running `root` may run a recursive query, which need have no end.
+    pub fn recurses(&self, root: &Node) -> bool {
+        self.runs_any(root, |it| matches!(it, Operator::Recursive(_)))
+    }
+
     fn runs_any(&self, root: &Node, test: impl Fn(&Operator) -> bool) -> bool {
         let (mut seen, mut unseen) = (HashSet::default(), vec![root]);
         while let Some(node) = unseen.pop() {

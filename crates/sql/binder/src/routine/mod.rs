@@ -2,6 +2,7 @@
 
 mod aggregate;
 mod call;
+mod cursor_overloads;
 mod inline;
 mod old_overloads;
 mod overloads;

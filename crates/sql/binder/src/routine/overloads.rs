@@ -3,11 +3,8 @@
 use std::rc::Rc;
 
 use base::ClusterVersion;
-use catalog::{
-    BoundName, Catalog, Oid, Parameter, ParameterMode, Routine, RoutineKind, RoutineType,
-};
-use parser::ast::{Call, CallArguments, Expression, QualifiedName};
-use types::Expr;
+use catalog::{BoundName, Catalog, Oid, Parameter, ParameterMode, Routine, RoutineKind};
+use parser::ast::{Call, QualifiedName};
 use types::signature::{self, Pattern};
 
 use crate::Bound;
@@ -148,56 +145,6 @@ impl Scope<'_> {
         match sees_new_built_ins {
             true => self.resolver.cluster_version(),
             false => ClusterVersion::V7,
-        }
-    }
-
-    /// What `choose` makes of those of `routines` that want a `refcursor` just where the call gives one.
-    /// A cursor's name is text here, and so the others are tried if none of those will do.
-    pub(super) fn choose_minding_cursors(
-        &self,
-        (call, arguments): (&Call, &[Typed]),
-        routines: Vec<Rc<Routine>>,
-        choose: impl Fn(Vec<Rc<Routine>>) -> Bound<Option<Reading>>,
-    ) -> Bound<Option<Reading>> {
-        let written = match &call.arguments {
-            CallArguments::Star => &[][..],
-            CallArguments::All(all) | CallArguments::Distinct(all) => all,
-        };
-        let is_cursor = |at: usize| {
-            !matches!(written.get(at), Some(Expression::Cast(..)))
-                && self.is_cursor(&arguments[at].expr)
-        };
-        let agrees = |routine: &Rc<Routine>| {
-            let parameters = passed(routine);
-            let places = Reading::new(routine.clone(), call, arguments.len()).map(|it| it.places);
-            (places.into_iter().flatten().enumerate())
-                .all(|(at, place)| (parameters[place].ty == RoutineType::Cursor) == is_cursor(at))
-        };
-        if !routines.iter().all(agrees) {
-            match choose(routines.iter().filter(|it| agrees(it)).cloned().collect()) {
-                Ok(Some(reading)) => return Ok(Some(reading)),
-                Ok(None)
-                    if signature::is_built_in(&call.function.name)
-                        && !(0..arguments.len()).any(is_cursor) =>
-                {
-                    return Ok(None);
-                }
-                Ok(None) | Err(_) => {}
-            }
-        }
-        choose(routines)
-    }
-
-    /// Whether `value` is a variable of type `refcursor`, or a call that returns one.
-    fn is_cursor(&self, value: &Expr) -> bool {
-        match value {
-            Expr::Parameter(index) => (self.inputs.variables.get(*index))
-                .zip(self.inputs.environment.as_ref())
-                .is_some_and(|(slot, environment)| environment.types[*slot].is_cursor),
-            Expr::Apply(operation, _) => (operation.routine())
-                .and_then(|call| self.resolver.routine(Oid(call.oid)))
-                .is_some_and(|routine| routine.returns == RoutineType::Cursor),
-            Expr::Column(_) | Expr::Constant(_) => false,
         }
     }
 

@@ -252,8 +252,10 @@ impl Executor {
     ) -> Result<Option<Reading>, Failure> {
         let plan_context = &plan.plan_context;
         // At the default level too, a race for a row can be retried only now.
+        // Under a LIMIT the locks are still taken as rows are fetched, as in PostgreSQL.
         let spares_conflicts = may_wait_for_several(plan_context)
             && txn.as_live().is_some_and(Transaction::has_fences)
+            && !is_limited(query)
             && !plan_context.calls_volatile(query);
         let head = Head {
             locks: (locks_when_opened(plan_context, txn) || spares_conflicts)
@@ -436,6 +438,15 @@ impl Rows {
         let rows: Vec<_> = self.ahead.drain(..wanted.min(self.ahead.len())).collect();
         self.ahead_bytes -= size_bytes(&rows);
         Ok(Some(rows))
+    }
+}
+
+/// Whether the query as a whole has a `LIMIT`.
+fn is_limited(query: &Node) -> bool {
+    match &query.operator {
+        Operator::Project(project) => is_limited(&project.input),
+        Operator::Limit(limit) => limit.count.is_some(),
+        _ => false,
     }
 }
 

@@ -16,8 +16,9 @@ use std::rc::Rc;
 
 use types::{AggregateFunction, Duplicates, Expr};
 
-use super::{Grouping, Ordered, Shaped, Tree};
-use crate::Planner;
+use super::{Grouping, Member, Ordered, Region, Shaped, Tree};
+use crate::expr::{columns_of, equal_sides};
+use crate::{CommonBody, Planner};
 
 /// Why a part of a statement may be run more than once. Each fixes all that the one before it does.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,10 +57,30 @@ impl Planner {
     /// For a routine that takes only the first row of `shaped`.
     pub(crate) fn with_first_row_fixed(&self, shaped: Shaped) -> Shaped {
         let mut shaped = self.with_ties_broken(shaped, Repetition::Elsewhere);
-        if shaped.tree.starts_at_a_table() {
+        if self.may_be_given_an_order(&shaped.tree) {
             self.fix_order(&mut shaped.tree, &[]);
         }
         shaped
+    }
+
+    /// Whether a routine's query that states no order is sorted before its first rows are taken.
+    fn may_be_given_an_order(&self, tree: &Tree) -> bool {
+        tree.starts_at_a_table() && !self.may_be_too_long_to_sort(tree)
+    }
+
+    /// Whether the first rows of `tree` may come at once though its last never do, as with a recursion or a product.
+    fn may_be_too_long_to_sort(&self, tree: &Tree) -> bool {
+        base::effort::progress(size_of::<Tree>());
+        match tree {
+            Tree::Grouping(_) | Tree::Sort { .. } => false,
+            Tree::Recursive { .. } => true,
+            Tree::Common { index, .. } => {
+                let table = self.plan_context.common_tables.get(*index);
+                matches!(table.map(|it| &it.body), Some(CommonBody::Query(it)) if self.plan_context.recurses(it))
+            }
+            Tree::Region(region) if is_a_product(region) => true,
+            _ => (tree.inputs().iter()).any(|it| self.may_be_too_long_to_sort(it)),
+        }
     }
 
     fn break_ties(&self, tree: &mut Rc<Tree>, repetition: Repetition) {
@@ -81,7 +102,7 @@ impl Planner {
             Tree::Limit(limit)
                 if (repetition == Repetition::Correlated
                     || repetition == Repetition::Copied && limit.is_repeated
-                    || self.orders_all_limits && limit.input.starts_at_a_table())
+                    || self.orders_all_limits && self.may_be_given_an_order(&limit.input))
                     && limit.shows_rows
                     && limit.may_drop_rows() =>
             {
@@ -189,4 +210,17 @@ impl Planner {
             }
         }
     }
+}
+
+/// Whether it joins two or more tables that no equality narrows.
+fn is_a_product(region: &Region) -> bool {
+    let conditions = (region.members.iter().flat_map(|it| &it.on)).chain(&region.conditions);
+    let equated = columns_of(conditions.filter_map(equal_sides).flatten());
+    let is_free = |member: &&Member| {
+        member.kind.gives_pairs()
+            && member.bindings.is_empty()
+            && member.shaped.tree.only_scan().is_some()
+            && !member.shaped.columns.iter().any(|id| equated.contains(id))
+    };
+    region.members.iter().filter(is_free).count() > 1
 }

@@ -35,7 +35,7 @@ macro_rules! inputs {
 }
 
 impl Tree {
-    fn inputs(&self) -> Vec<&Rc<Self>> {
+    pub(super) fn inputs(&self) -> Vec<&Rc<Self>> {
         inputs!(self, iter,)
     }
 

@@ -187,6 +187,11 @@ impl Calls {
         self.confined_by.get().is_some()
     }
 
+    /// How many of the session's running loops have more rows to fetch.
+    pub fn open_loops(&self) -> usize {
+        self.loops.open().len()
+    }
+
     /// In place of whoever would have invoked a confined routine: the owner of the innermost `SECURITY DEFINER`
     /// routine, or else of the table.
     pub fn confined_invoker(&self) -> Option<Oid> {

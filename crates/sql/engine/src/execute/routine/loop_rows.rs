@@ -61,7 +61,7 @@ impl Loops {
         })
     }
 
-    fn open(&self) -> Vec<Rc<Rest>> {
+    pub fn open(&self) -> Vec<Rc<Rest>> {
         self.open
             .borrow()
             .iter()

@@ -4,7 +4,7 @@
 //!
 //! | what | for | because |
 //! |---|---|---|
-//! | taking the row locks that may be waited for | any cursor at READ COMMITTED, and a loop at the default level | a lost race can be retried only until the first row has been given |
+//! | taking the row locks that may be waited for | any cursor at READ COMMITTED, and a loop with no `LIMIT` at the default level | a lost race can be retried only until the first row has been given |
 //! | reading a part of the plan that has no [effects](Node::has_effects) | a loop | nobody can tell, and a snapshot cannot move while a scan is under way |
 //!
 //! Such a part's rows wait in an [`Ahead`], which takes the place of its operator. A locked row keeps its
@@ -20,8 +20,8 @@ use std::rc::Rc;
 
 use async_trait::async_trait;
 use base::HashSet;
-use coordinator::Txn;
-use planner::{CommonBody, CommonTable, Lock, Node, Operator};
+use coordinator::{Transaction, Txn};
+use planner::{CommonBody, CommonTable, Limit, Lock, Node, Operator};
 use resources::Share;
 use types::row::held_bytes;
 
@@ -33,10 +33,50 @@ use crate::Failure;
 use crate::execute::{Context, Row, Run};
 
 /// A scan is read ahead until it takes this fraction of what a statement may hold. The rest of it streams.
+/// Each loop within another has half as much, so that all of them together leave room for their statement.
 const PARTS_OF_MEMORY: usize = 4;
 
-/// A node, with the number of its rows that will be used, if a `LIMIT` tells that.
-type Part<'p> = (&'p Node, Option<usize>);
+/// So many more rows than a `LIMIT` takes are read ahead, if a condition that waits for the fetch lies between.
+const SPARE_ROWS: usize = 4096;
+
+/// How many of a node's rows will be used.
+#[derive(Clone, Copy)]
+enum Usage {
+    All,
+    /// A `LIMIT` takes this many and no more, so a scan can be closed after them.
+    AtMost(usize),
+    /// This many, and then perhaps their ties, or those that another reader of a common table takes.
+    AtLeast(usize),
+    /// A `LIMIT` takes an unknown number. This many are worth reading, in case the scan ends among them.
+    Unknown(usize),
+}
+
+impl Usage {
+    /// That of the input of `limit`, which has been found to need so many `rows`.
+    fn under(limit: &Limit, rows: Option<usize>) -> Self {
+        match rows {
+            Some(rows) if limit.ties.is_none() => Self::AtMost(rows),
+            Some(rows) => Self::AtLeast(rows),
+            None => Self::All,
+        }
+    }
+
+    fn bound(self) -> Option<usize> {
+        match self {
+            Self::AtMost(rows) | Self::AtLeast(rows) => Some(rows),
+            Self::All | Self::Unknown(_) => None,
+        }
+    }
+
+    fn rows_to_read(self) -> usize {
+        match self {
+            Self::All => usize::MAX,
+            Self::AtMost(rows) | Self::AtLeast(rows) | Self::Unknown(rows) => rows,
+        }
+    }
+}
+
+type Part<'p> = (&'p Node, Usage);
 
 /// What may be done early for one cursor.
 #[derive(Clone, Copy)]
@@ -118,10 +158,14 @@ impl Head {
         query: &Node,
         new_run: &dyn Fn(&dyn Txn) -> Run,
     ) -> Result<(), Failure> {
-        let (mut seen, mut unseen) = (HashSet::default(), vec![(query, None)]);
-        while let Some((node, bound)) = unseen.pop() {
-            if seen.insert(node.identity()) {
-                let below = self.visit(cx, (node, bound), new_run).await?;
+        // A loop with a volatile call may be meant to leave a recursion that has no end.
+        let plan = &*cx.run.plan_context;
+        let streams_recursions = plan.recurses(query) && plan.calls_volatile(query);
+        let (mut seen, mut unseen) = (HashSet::default(), vec![(query, Usage::All)]);
+        while let Some((node, usage)) = unseen.pop() {
+            let is_streamed = streams_recursions && !node.has_effects && plan.recurses(node);
+            if !is_streamed && seen.insert(node.identity()) {
+                let below = self.visit(cx, (node, usage), new_run).await?;
                 unseen.extend(below.into_iter().rev());
             }
         }
@@ -132,16 +176,16 @@ impl Head {
     async fn visit<'p>(
         self,
         cx: &'p Context<'_>,
-        (node, bound): Part<'p>,
+        (node, usage): Part<'p>,
         new_run: &dyn Fn(&dyn Txn) -> Run,
     ) -> Result<Vec<Part<'p>>, Failure> {
-        let plan = &*cx.run.plan_context;
+        let (plan, bound) = (&*cx.run.plan_context, usage.bound());
         // Each branch of a UNION looks at the session as it starts.
         let starts_late =
             plan.timing.session_may_change && matches!(node.operator, Operator::Append(_));
         if !node.has_effects && !starts_late {
             if self.reads {
-                self.read(cx, node, bound).await?;
+                self.read(cx, node, usage).await?;
             }
             return Ok(Vec::new());
         }
@@ -154,18 +198,20 @@ impl Head {
         };
         let mut below = Vec::new();
         match &node.operator {
-            Operator::Project(it) if !locks_in_a_subquery() => below.push((&it.input, bound)),
+            Operator::Project(it) if !locks_in_a_subquery() => below.push((&it.input, usage)),
             Operator::Limit(it) if it.input.has_effects => {
                 let mut limiting = Limiting::new(it, &cx.run.parameters);
-                below.push((&it.input, limiting.rows_needed(cx).await?));
+                let rows = limiting.rows_needed(cx).await?;
+                below.push((&it.input, Usage::under(it, rows)));
                 self.keep_started(cx, node, Box::new(limiting));
             }
             Operator::CommonRows(it) if it.arguments.is_empty() => {
-                below.extend(query_of(&plan.common_tables[it.index]).map(|body| (body, bound)));
+                let usage = bound.map_or(usage, Usage::AtLeast);
+                below.extend(query_of(&plan.common_tables[it.index]).map(|body| (body, usage)));
             }
             // A second pass might stop at other rows, and would call volatile functions again.
             Operator::Lock(_) if must_lock && keeps_locked_rows => {
-                self.read(cx, node, bound).await?
+                self.read(cx, node, usage).await?
             }
             Operator::Read(it) if is_volatile && it.lock.is_some() => {
                 let mut reading = Reading::new(it, &cx.run.parameters);
@@ -174,47 +220,65 @@ impl Head {
             }
             _ => {
                 if must_lock && !is_volatile {
-                    rehearse(cx, (node, bound), new_run).await?;
+                    rehearse(cx, (node, usage), new_run).await?;
                 }
-                if is_volatile || self.reads && bound.is_none() {
-                    below.extend(
-                        inputs_read_once(node, starts_late)
-                            .into_iter()
-                            .map(|it| (it, None)),
-                    );
-                }
+                let usage_below = self.usage_of_inputs(cx, (node, usage), is_volatile).await;
+                let inputs = inputs_read_once(node, starts_late).into_iter();
+                below.extend(inputs.filter_map(|it| Some((it, usage_below?))));
                 if is_volatile {
                     let shared = plan.common_tables.iter().filter_map(query_of);
-                    below.extend(shared.filter(|it| plan.locks_rows(it)).map(|it| (it, None)));
+                    below.extend(
+                        shared
+                            .filter(|it| plan.locks_rows(it))
+                            .map(|it| (it, Usage::All)),
+                    );
                 }
             }
         }
         Ok(below)
     }
 
-    /// Takes the first `bound` rows of `node`, or all of them, and keeps them for its stream.
-    async fn read(
+    /// `None` if the inputs of `node` are left until it is pulled.
+    async fn usage_of_inputs(
         self,
         cx: &Context<'_>,
-        node: &Node,
-        bound: Option<usize>,
-    ) -> Result<(), Failure> {
+        (node, usage): Part<'_>,
+        is_volatile: bool,
+    ) -> Option<Usage> {
+        let locks = || cx.run.plan_context.locks_rows(node);
+        match usage.bound() {
+            _ if is_volatile => Some(Usage::All),
+            _ if !self.reads => None,
+            None => Some(usage),
+            Some(rows @ 1..) if !locks() && has_a_moving_snapshot(cx).await => {
+                Some(Usage::Unknown(rows.saturating_add(SPARE_ROWS)))
+            }
+            Some(_) => None,
+        }
+    }
+
+    /// Takes as many rows of `node` as will be used, and keeps them for its stream.
+    async fn read(self, cx: &Context<'_>, node: &Node, usage: Usage) -> Result<(), Failure> {
         let mut rest = Stream::open(node, &cx.run.parameters);
         let most_bytes = match node.has_effects {
             true => usize::MAX,
-            false => cx.executor.settings.max_held_bytes / PARTS_OF_MEMORY,
+            false => (cx.executor.settings.max_held_bytes / PARTS_OF_MEMORY)
+                .unbounded_shr(cx.session_state.calls.open_loops() as u32),
         };
-        if bound.is_some() {
-            rest.will_stop_early(cx, bound.filter(|_| !node.has_effects));
+        if !matches!(usage, Usage::All) {
+            rest.will_stop_early(cx, usage.bound().filter(|_| !node.has_effects));
         }
         let (mut rows, mut bytes, mut share) = (VecDeque::new(), 0, Share::default());
         while bytes < most_bytes
-            && let wanted @ 1.. = bound.unwrap_or(usize::MAX) - rows.len()
+            && let wanted @ 1.. = usage.rows_to_read() - rows.len()
             && let Some(more) = rest.take(cx, wanted).await?
         {
             bytes += more.iter().map(|row| held_bytes(row)).sum::<usize>();
             rows.extend(more);
             cx.hold(&mut share, bytes)?;
+        }
+        if !node.has_effects && matches!(usage, Usage::AtMost(most) if rows.len() == most) {
+            rest.state = State::Ended;
         }
         self.keep(cx, rows, rest, share);
         Ok(())
@@ -246,19 +310,21 @@ impl Head {
     }
 }
 
+/// Whether the transaction is at the default level, where a scan that is under way can cause a `40001`.
+async fn has_a_moving_snapshot(cx: &Context<'_>) -> bool {
+    (cx.txn().await.as_live()).is_some_and(Transaction::has_fences)
+}
+
 /// Takes the locks of `node` by reading its rows in a run of its own, and keeps none of the rows.
 async fn rehearse(
     cx: &Context<'_>,
-    (node, bound): Part<'_>,
+    (node, usage): Part<'_>,
     new_run: &dyn Fn(&dyn Txn) -> Run,
 ) -> Result<(), Failure> {
     let mut txn = cx.txn().await;
     let run = new_run(&**txn);
     let cx = Context::new(cx.executor, cx.session_state, &run, &mut **txn);
-    let (mut stream, mut left) = (
-        Stream::open(node, &run.parameters),
-        bound.unwrap_or(usize::MAX),
-    );
+    let (mut stream, mut left) = (Stream::open(node, &run.parameters), usage.rows_to_read());
     while left > 0
         && let Some(rows) = stream.take(&cx, left).await?
     {

@@ -36,9 +36,12 @@ fn scans_that_are_short_of_memory_give_each_row_once_though_pages_are_dropped() 
         // The volatile call keeps the bodies from being measured at the shards.
         let columns = "id, length(body || random()::text)::bigint";
         probe::take_rare_counts();
-        let mut unsorted = ids(teller, &format!("SELECT {columns} FROM t")).await;
-        unsorted.sort_unstable();
-        assert_eq!(unsorted, all);
+        // A page is dropped only if another has arrived and is not yet taken, which is up to the network.
+        for _ in 0..40 {
+            let mut unsorted = ids(teller, &format!("SELECT {columns} FROM t")).await;
+            unsorted.sort_unstable();
+            assert_eq!(unsorted, all);
+        }
         let dropped = "txn: a page is too large to keep, and is read again later";
         assert!(probe::take_rare_counts()[dropped] > 0);
         assert_eq!(

@@ -32,4 +32,6 @@ That commit was `SET balance = 1`, which makes no addition. The case puts every 
 It was run again with that node killed at set times after the acknowledgement. At 0.5 ms all 200 rows had the value before, and at 2 ms and 20 ms all had the last. So each shard keeps the commit if its finish
 arrived in time, and the old assertion asked for a commit whose only record the case had destroyed. `--keep-later` says that it may leave transactions in part.
 
-The strict form is a new case, `a_last_commit_that_its_only_copy_had_not_finished_is_kept_whole_or_not_at_all`. Its last commit changes every row, the node is killed at once, and a plain `recover` must leave that commit whole or absent.
+The first attempt at a strict form was a new case that killed the node at once, and demanded that a plain `recover` leave the commit whole or absent. A tester of the fixes showed that it proved nothing:
+that recovery goes back to the fork, before both commits. It was removed. As that tester proposed, the old case ends on a commit that changes every value, waits until the survivor has logged its finishes, and demands that value.
+It still does not kill the node at the acknowledgement, as it first did. Passing that would take `--keep-later` to finish a prepared commit on other shards' evidence, which was not tried, and which could not help a carried one.

@@ -355,11 +355,8 @@ def a_pause_of_another_node_keeps_no_lost_commit_out_of_the_file(db):
 
 
 @contextlib.contextmanager
-def lost_history_on_data_1(db, *, is_cut_short=False):
-    """Every other data directory goes back to before two commits, and is vouched for. Yields the launcher, with data-1 down.
-
-    If it `is_cut_short`, data-1 is killed as the second is acknowledged, and may not have heard how that ended at every shard.
-    """
+def lost_history_on_data_1(db):
+    """Every other data directory goes back to before two commits, and is vouched for. Yields the launcher, with data-1 down."""
     session, old = bank(db), ["oracle-1", "oracle-2", "oracle-3", "data-2", "data-3"]
     time.sleep(6)
     session("SELECT count(*) FROM accounts")
@@ -371,11 +368,8 @@ def lost_history_on_data_1(db, *, is_cut_short=False):
         db.kill("data-2")
         insist(db, "UPDATE accounts SET balance = 777")
         insist(db, "UPDATE accounts SET balance = 1")
-        if is_cut_short:
-            db.kill("data-1")
-        else:
-            # The decisions go with the oracles. This needs the rows' locks, so it shows that data-1 has finished the second commit.
-            insist(db, "UPDATE accounts SET balance = 1")
+        # The decisions go with the oracles, so data-1 must have logged how that commit ended. Its shards do so four times a second.
+        time.sleep(4)
         db.kill(*db.pids)
         for name in old:
             db.wipe(name)
@@ -435,15 +429,3 @@ def a_lost_historys_replica_is_opened_only_once_the_silent_holders_are_evicted(d
         check_is_refused_and_unchanged(db, launch, "data-3")
         found = insist(db, "SELECT count(*), sum(balance) FROM accounts")
         expect(found == [(200, 200)], f"data-1 had 200 balances of 1, and their count and sum are {found}")
-
-
-@case("lost", control=False, coordinators=1, seconds=240)
-def a_last_commit_that_its_only_copy_had_not_finished_is_kept_whole_or_not_at_all(db):
-    with lost_history_on_data_1(db, is_cut_short=True) as launch:
-        launch("data-1")
-        expect(until(lambda: "that the oracles have lost" in db.log("data-1"), 60), "set-up: data-1 sees no second history")
-        for name in ["data-2", "data-3"]:
-            launch.running[name].kill()
-        must(db.command("recover", "--yes", timeout=120))
-        found = insist(db, "SELECT count(*) FROM accounts GROUP BY balance")
-        expect(found == [(200,)], f"every commit gave all 200 balances one value, and they are now in groups of {found}")

@@ -80,29 +80,46 @@ fn a_dead_oracle_is_replaced_and_holds_up_no_later_restart_even_from_an_old_or_e
     });
 }
 
+/// Crashes all three oracles once their logs are cut to nothing. Returns the other nodes, which are paused.
+async fn crash_with_empty_logs(cluster: &Cluster<'_>) -> Vec<simhost::Machine> {
+    cluster.found().await;
+    for name in ORACLES {
+        let mut config = cluster.config(name);
+        config.settings.replica.flush_every_bytes = 1;
+        cluster.launch(name, config).await.unwrap();
+        cluster.healthy().await;
+    }
+    // Left alone, they log nothing more.
+    let others = everyone().into_iter().filter(|it| !ORACLES.contains(it));
+    let others = Vec::from_iter(others.map(|it| cluster.machine(it)));
+    others.iter().for_each(|it| it.pause());
+    let is_cut = |name: &&str| {
+        let log = cluster.machine(name).disk().log;
+        [GroupId::ORACLE, GroupId::MAP].map(|it| log.recover(it).unwrap().indexes.count()) == [0, 0]
+    };
+    cluster.sim.wait_until(|| ORACLES.iter().all(is_cut)).await;
+    cluster.crash(&ORACLES);
+    others
+}
+
 #[test]
 fn oracles_whose_logs_are_cut_to_nothing_restart_together() {
-    tell_catching(&["take-a-cut-log-for-a-wiped-disk"], async |cluster| {
-        cluster.found().await;
-        for name in ORACLES {
-            let mut config = cluster.config(name);
-            config.settings.replica.flush_every_bytes = 1;
-            cluster.launch(name, config).await.unwrap();
-            cluster.healthy().await;
-        }
-        // Left alone, they log nothing more.
-        let others = everyone().into_iter().filter(|it| !ORACLES.contains(it));
-        let others = Vec::from_iter(others.map(|it| cluster.machine(it)));
-        others.iter().for_each(|it| it.pause());
-        let is_cut = |name: &&str| {
-            let log = cluster.machine(name).disk().log;
-            [GroupId::ORACLE, GroupId::MAP].map(|it| log.recover(it).unwrap().indexes.count())
-                == [0, 0]
-        };
-        cluster.sim.wait_until(|| ORACLES.iter().all(is_cut)).await;
-        cluster.crash(&ORACLES);
+    tell(async |cluster| {
+        let others = crash_with_empty_logs(cluster).await;
         others.iter().for_each(|it| it.resume());
         cluster.start(&ORACLES);
+        assert!(has_leaders(&cluster.settled().await));
+    });
+}
+
+/// One that took its disk for wiped would open nothing until it had heard from a data node.
+#[test]
+fn oracles_whose_logs_are_cut_to_nothing_open_their_replicas_unaided() {
+    tell_catching(&["take-a-cut-log-for-a-wiped-disk"], async |cluster| {
+        let others = crash_with_empty_logs(cluster).await;
+        cluster.start(&ORACLES);
+        assert!(cluster.settled().await.established);
+        others.iter().for_each(|it| it.resume());
         assert!(has_leaders(&cluster.settled().await));
     });
 }

@@ -86,13 +86,18 @@ fn columns_are_named_as_postgres_names_them() {
 
 #[test]
 fn a_short_statement_cannot_expand_without_bound() {
+    let nested = |open: &str, core, close: &str| {
+        format!("SELECT {}{core}{}", open.repeat(40), close.repeat(40))
+    };
+    // A `BETWEEN` shares its subject, unless that must be evaluated for each comparison.
+    assert!(bound(&nested("(", "true", " BETWEEN true AND true)")).is_ok());
     let repeaters = [
-        ("(", " BETWEEN true AND true)"),
-        ("((", ", 1, 1) <= (true, 1, 1))"),
-        ("((ROW(", ", 1)::record) IS NULL)"),
+        ("(", "(random() < 1)", " BETWEEN true AND true)"),
+        ("((", "true", ", 1, 1) <= (true, 1, 1))"),
+        ("((ROW(", "true", ", 1)::record) IS NULL)"),
     ];
-    for (open, close) in repeaters {
-        let text = format!("SELECT {}true{}", open.repeat(40), close.repeat(40));
-        assert_eq!(refusal(&text), SqlState::STATEMENT_TOO_COMPLEX, "{close}");
+    for (open, core, close) in repeaters {
+        let state = refusal(&nested(open, core, close));
+        assert_eq!(state, SqlState::STATEMENT_TOO_COMPLEX, "{close}");
     }
 }

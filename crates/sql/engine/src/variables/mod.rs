@@ -506,7 +506,11 @@ impl Variables {
             set_in(&mut self.lasting.borrow_mut())?;
         } else if !self.lasting.borrow().texts.contains_key(&*name) && table::is_custom(&name) {
             // As in PostgreSQL, the variable outlives its value.
+            let was_unchanged = self.has_no_lasting_change();
             Rc::make_mut(&mut self.lasting.borrow_mut()).set(&name, "")?;
+            if was_unchanged {
+                self.committed.replace(self.lasting.borrow().clone());
+            }
         }
         set_in(&mut self.current.borrow_mut())
     }

@@ -9,7 +9,7 @@ use std::ops::Deref;
 use std::rc::Rc;
 
 use crate::snapshot::fence_state::Fence;
-use crate::{Awaited, Isolation, LockingReads, Opening, Reader, Transaction};
+use crate::{Awaited, LockingReads, Opening, Reader, Transaction};
 
 /// Reads as its transaction's isolation level promises. Above READ COMMITTED, its reads are tracked.
 #[derive(Clone)]
@@ -26,15 +26,15 @@ impl Transaction {
     /// For a statement that begins now. `takes_rows` says whether it locks or changes the rows that it finds.
     pub fn statement_reader(&self, takes_rows: bool) -> StatementReader {
         let present = self.reader().taking_rows(takes_rows);
-        // At READ COMMITTED any statement may have a new snapshot, so a peek's is as good as another.
-        if self.set_aside.is_empty() || self.isolation == Isolation::ReadCommitted {
+        // Where no read is tracked a peek's snapshot is as good as another: at READ COMMITTED, and in
+        // the transactions that the server begins for itself.
+        if self.set_aside.is_empty() || self.own_snapshot().read_tracker.is_none() {
             return OwnReader(present).into();
         }
         let mut own = Reader {
             snapshot: self.own_snapshot().clone(),
             ..present.clone()
         };
-        assert!(own.snapshot.read_tracker.is_some(), "its reads are tracked");
         // A peek follows a lock, and at the default level no read may be older than a lock.
         if own.snapshot.with_sights(|_| ()).is_some() {
             own.snapshot.fence = Some(Fence::on_lock(self.id));

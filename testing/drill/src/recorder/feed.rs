@@ -26,9 +26,8 @@ async fn follow(scene: &Scene, mut follower: Follower) -> Result<(), Error> {
             follower.finish().await
         };
         match outcome.await {
-            Err(Error::Server(error))
-                if error.message.contains("`ledgerline recover` discarded") =>
-            {
+            // As a consumer must, after a recovery that has lost commits or may have.
+            Err(Error::Server(error)) if error.message.contains("`ledgerline recover`") => {
                 follower = Follower::start(&scene.target).await?;
             }
             outcome => return outcome.map(drop),

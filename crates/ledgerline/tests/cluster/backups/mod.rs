@@ -93,7 +93,7 @@ impl Drop for Follower {
 }
 
 async fn await_coverage(moment: &str, check: impl Fn() -> Output) {
-    let parse = |text: &str| match backup::parse_moment(text).unwrap() {
+    let parse = |text: &str| match backup::parse_moment(text.trim()).unwrap() {
         // A time is never later than its timestamp, so the backup reaches at least as far as this.
         backup::Moment::Time(time) => time.0,
         backup::Moment::Timestamp(timestamp) => timestamp.0,

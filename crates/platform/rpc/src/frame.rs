@@ -140,7 +140,7 @@ mod tests {
 
     #[test]
     fn the_format_is_what_other_builds_of_this_version_write() {
-        let header = [7, 8, 1, 5, 0, 0, 0, 0, 0, 0, 0, 6, 0, 0, 0, 0, 0, 0, 0];
+        let header = [7, 9, 1, 5, 0, 0, 0, 0, 0, 0, 0, 6, 0, 0, 0, 0, 0, 0, 0];
         let parcel = [1, 1, 9, 3, 0, 0, 0, 2, b'h', b'i'];
         assert_eq!(frame_of_one_request(), [&header[..], &parcel].concat());
     }

@@ -88,6 +88,7 @@ mod waves;
 mod write_set;
 mod xid;
 mod xid_record;
+mod xmin;
 
 pub use blind::{CommitBatch, Speculation};
 pub use cancel::CancelFlag;

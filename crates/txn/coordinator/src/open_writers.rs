@@ -22,21 +22,18 @@ use crate::scatter::tell_all;
 use crate::{Transaction, TxnError};
 
 impl Transaction {
-    /// No other writer that was open at `snapshot` started before this. The answer for one snapshot never
-    /// changes. From cluster version 9.
+    /// No writer that was open at `snapshot` started before this. It counts itself, since others will
+    /// [rely on its answer](crate::xmin). From cluster version 9.
     pub(crate) async fn earliest_open_writer(
         &self,
         snapshot: Timestamp,
         recorder: &Recorder,
     ) -> Result<Option<Timestamp>, TxnError> {
-        if let Some((_, start)) = (self.earliest_writer.get()).filter(|(at, _)| *at == snapshot) {
-            return Ok(start);
-        }
         let draws = recorder.ask_cluster(Topic::OpenDraws(snapshot)).await;
         let drawing =
             (draws.earliest_draw).filter(|_| !base::planted!("ask-no-coordinator-for-draws"));
-        let (asker, router) = (self.id, &self.shared.router);
-        let answers = tell_all(router, SlotRange::ALL, OpenWriters { asker, snapshot }).await?;
+        let router = &self.shared.router;
+        let answers = tell_all(router, SlotRange::ALL, OpenWriters { snapshot }).await?;
         let at_shards = answers.iter().map(|(_, writers)| writers);
         let others = at_shards.clone().filter_map(|it| it.earliest_other);
         let committing = at_shards.flat_map(|writers| &writers.committing);
@@ -45,8 +42,6 @@ impl Transaction {
         let unfinished = (txns.iter().zip(outcomes))
             .filter(|(_, outcome)| !matches!(outcome, Answer::Committed(at) if *at <= snapshot))
             .map(|(txn, _)| txn.start());
-        let earliest = others.chain(unfinished).chain(drawing).min();
-        self.earliest_writer.set(Some((snapshot, earliest)));
-        Ok(earliest)
+        Ok(others.chain(unfinished).chain(drawing).min())
     }
 }

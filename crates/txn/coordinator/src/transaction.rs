@@ -111,8 +111,8 @@ pub struct Transaction {
     pub(crate) predecessor: Option<Inheritance>,
     /// The id that SQL shows for it, if it has asked for one.
     pub(crate) xid: std::cell::OnceCell<Box<crate::xid_record::Xid>>,
-    /// The last snapshot at which it has looked for [open writers](crate::open_writers), and what it found.
-    pub(crate) earliest_writer: std::cell::Cell<Option<(Timestamp, Option<Timestamp>)>>,
+    /// The last snapshot at which it has asked for [`xmin`](crate::xmin), and the answer.
+    pub(crate) last_xmin: std::cell::Cell<Option<(Timestamp, Timestamp)>>,
 }
 
 impl Transaction {
@@ -158,7 +158,7 @@ impl Transaction {
             written_tables: SmallVec::new(),
             predecessor: None,
             xid: Default::default(),
-            earliest_writer: Default::default(),
+            last_xmin: Default::default(),
         }
     }
 

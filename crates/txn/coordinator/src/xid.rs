@@ -73,18 +73,18 @@ impl Transaction {
         reader.move_to_lock_fence().await?;
         let (snapshot, coordinator) = (reader.export_snapshot(), Coordinator(self.shared.clone()));
         let open = (coordinator.open_at(snapshot, reader.clone().detached())).await?;
-        let earliest_writer = match self.shared.router.cluster_version() >= ClusterVersion::V9 {
-            true => self.earliest_open_writer(snapshot, recorder).await?,
-            false => None,
-        };
+        let (ids, xmax) = (open.iter().map(|it| it.xid), Timestamp(snapshot.0 + 1));
+        let mut xmin = ids.clone().min().unwrap_or(xmax);
+        if self.shared.router.cluster_version() >= ClusterVersion::V9 {
+            let view = (snapshot, reader.clone().detached());
+            xmin = self.xmin_at(view, xmin, recorder).await?;
+        }
         let number = |xid: Timestamp| xid.0.cast_signed();
-        let (ids, xmax) = (open.iter().map(|record| record.xid), number(snapshot) + 1);
-        let least_open = ids.clone().chain(earliest_writer).min();
         let others = ids.filter(|xid| Some(*xid) != self.assigned_xid());
         Ok(XidSnapshot {
             // Zero is no id.
-            xmin: least_open.map_or(xmax, number).clamp(1, xmax),
-            xmax,
+            xmin: number(xmin).clamp(1, number(xmax)),
+            xmax: number(xmax),
             open: others.map(number).collect(),
         })
     }

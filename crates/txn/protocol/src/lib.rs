@@ -413,11 +413,10 @@ impl Verb for Holders {
     const METHOD: Method = Method::Holders;
 }
 
-/// Asks which other transactions have written or locked users' rows, and may not have committed by `snapshot`.
+/// Asks which transactions have written or locked users' rows, and may not have committed by `snapshot`.
 /// From cluster version 9.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct OpenWriters {
-    pub asker: TxnId,
     pub snapshot: Timestamp,
 }
 

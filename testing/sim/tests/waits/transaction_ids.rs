@@ -320,6 +320,80 @@ fn a_reader_that_waits_for_xmin_to_pass_skips_no_position() {
     });
 }
 
+const XMIN: &str = "SELECT pg_snapshot_xmin(pg_current_snapshot())";
+
+#[test]
+fn xmin_does_not_go_back_when_an_older_transaction_first_writes() {
+    tell_catching("keep-no-floor-under-xmin", EVENTS, async |pair| {
+        pair.first("BEGIN; SELECT count(*) FROM events").await;
+        let has_passed = has_xmin_passed(&pair.second(XMIN).await);
+        pair.first("INSERT INTO events VALUES (1, 1)").await;
+        assert_eq!(pair.second(&has_passed).await, "t");
+        pair.hand_over_every_shard().await;
+        assert_eq!(pair.second(&has_passed).await, "t");
+    });
+}
+
+#[test]
+fn a_writers_own_poll_does_not_let_xmin_pass_it() {
+    tell(EVENTS, async |pair| {
+        pair.first("BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO events VALUES (1, 1)")
+            .await;
+        let has_passed = has_xmin_passed(&pair.second(XMAX).await);
+        assert_eq!(pair.first(&has_passed).await, "f");
+        assert_eq!(pair.second(&has_passed).await, "f");
+    });
+}
+
+/// Each answer must reach the highest that any poller had been given when it was asked for.
+#[test]
+fn xmin_never_goes_back_at_any_coordinator_under_load_while_leaders_change() {
+    tell_catching("keep-no-floor-under-xmin", EVENTS, async |pair| {
+        let (cluster, host, is_done) = (pair.cluster, pair.cluster.host(), Cell::new(false));
+        let (highest, rises) = (Cell::new(0_u64), Cell::new(0));
+        let insert = async |writer: usize| {
+            let mut client = cluster.connect(writer % 2).await.unwrap();
+            while !is_done.get() {
+                if writer < 2 {
+                    drop(client.execute("BEGIN; SELECT 1 FROM events LIMIT 1").await);
+                }
+                for step in ["INSERT INTO events (writer) VALUES (1)", "COMMIT"] {
+                    host.sleep(host.jitter(Duration::from_millis(60))).await;
+                    drop(client.execute(step).await);
+                }
+            }
+        };
+        let poll = async |poller: usize| {
+            let mut client = cluster.connect(poller % 2).await.unwrap();
+            while !is_done.get() {
+                let before = highest.get();
+                if let Ok(xmin) = run(&mut client, XMIN).await.parse::<u64>()
+                    // Anything of five digits is an error's code.
+                    && !(10_000..100_000).contains(&xmin)
+                {
+                    assert!(xmin >= before, "{xmin} came after {before}");
+                    rises.update(|rises| rises + u32::from(xmin > highest.get()));
+                    highest.update(|highest| highest.max(xmin));
+                }
+                host.sleep(host.jitter(Duration::from_millis(20))).await;
+            }
+        };
+        let faults = async {
+            host.sleep(Duration::from_secs(1)).await;
+            pair.hand_over_every_shard().await;
+            for victim in cluster.data_nodes.iter().take(2) {
+                victim.crash();
+                victim.start();
+                host.sleep(Duration::from_secs(3)).await;
+            }
+            is_done.set(true);
+        };
+        let clients = zip(join_all((0..4).map(insert)), join_all((0..4).map(poll)));
+        zip(clients, faults).await;
+        assert!(rises.get() > 10, "it rose only {} times", rises.get());
+    });
+}
+
 #[test]
 fn a_poller_that_locks_first_sees_a_row_that_arrived_after_its_lock_was_asked_for() {
     tell(SCHEMA, async |pair| {

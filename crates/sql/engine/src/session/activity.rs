@@ -100,7 +100,10 @@ impl Session {
         if self.block() == Block::Idle && self.transaction.is_none() {
             self.session_state.clearance.borrow_mut().forget_catalogs();
         }
-        (self.activity()).close_draws(self.session_state.last_commit.get());
+        // A transaction that was run again keeps its numbers, but its shards know only its later start.
+        if self.block() == Block::Idle {
+            (self.activity()).close_draws(self.session_state.last_commit.get());
+        }
         self.activity().end_batch(match self.block() {
             Block::Idle => State::Idle,
             Block::Implicit => State::Active,

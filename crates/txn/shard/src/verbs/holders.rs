@@ -76,7 +76,7 @@ pub(super) fn note_committed_writer(leader: &Leader, participant: &Participant, 
 /// A writer that this leader does not know of has lost its locks, and cannot commit.
 pub async fn open_writers(leader: Rc<Leader>, request: OpenWriters) -> Result<Writers, Refusal> {
     leader.leadership.confirm().await?;
-    let OpenWriters { asker, snapshot } = request;
+    let OpenWriters { snapshot } = request;
     let committed = (leader
         .committed_writers
         .borrow()
@@ -85,7 +85,7 @@ pub async fn open_writers(leader: Rc<Leader>, request: OpenWriters) -> Result<Wr
     let locks = leader.locks.borrow();
     let mut open = Vec::from_iter(
         (locks.participants())
-            .filter(|it| it.txn != asker && it.txn.start() <= snapshot && is_writer(&leader, it))
+            .filter(|it| it.txn.start() <= snapshot && is_writer(&leader, it))
             .map(|it| (it.txn, it.stage().ticket())),
     );
     open.sort();

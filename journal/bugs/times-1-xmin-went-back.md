@@ -15,3 +15,5 @@ Status: mended; never released
 **Cost.** A transfer does nothing more. The caller reads one more row, and makes a small commit whenever `xmin` has risen. Those commits take turns on one row.
 
 **Test.** Three stories in `testing/sim/tests/waits/transaction_ids.rs`, one under load while leaders change, with the planted bug `keep-no-floor-under-xmin`. Two cases in `tests/known-bugs/cases/transaction_ids.py`.
+
+The story `no_id_is_given_out_that_a_snapshot_has_already_called_ended` stopped catching its planted bug, since its 16 looping pollers queued at the floor and took few snapshots. It has 100 pollers that ask once each, 0.1 ms apart, and the same assertion.

@@ -1,6 +1,7 @@
 """Readers that go by `pg_snapshot_xmin`."""
 
 import time
+from itertools import pairwise
 
 from rig import beside, case, expect
 
@@ -43,8 +44,8 @@ def xmin_does_not_go_back_beside_single_inserts_that_draw_a_number(db):
     while not writing.done():
         marks.append(int(poller(XMIN)[0][0]))
     writing.result()
-    steps = [(earlier - later) / 1e9 for earlier, later in zip(marks, marks[1:]) if earlier - later > 1e8]
-    expect(not steps, f"xmin went back by over 0.1 s {len(steps)} times, by up to {max(steps, default=0):.1f} s, and as low as {min(marks)}")
+    steps = [(earlier - later) / 1e9 for earlier, later in pairwise(marks) if earlier > later]
+    expect(not steps, f"xmin went back {len(steps)} times, by up to {max(steps, default=0):.3f} s, and as low as {min(marks)}")
 
 
 @case("lost")

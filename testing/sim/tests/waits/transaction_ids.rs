@@ -173,34 +173,27 @@ fn a_consumer_gets_each_committed_row_once_while_nodes_die() {
 #[test]
 fn no_id_is_given_out_that_a_snapshot_has_already_called_ended() {
     tell_catching("give-out-an-id-that-has-passed", SCHEMA, async |pair| {
-        let (mut writer, is_done) = (pair.cluster.connect(0).await.unwrap(), Cell::new(false));
+        let (cluster, mut pollers) = (pair.cluster, Vec::new());
+        let mut writer = cluster.connect(0).await.unwrap();
+        run(&mut writer, "SELECT 1").await;
+        for _ in 0..100 {
+            let mut poller = cluster.connect(1).await.unwrap();
+            run(&mut poller, XMIN).await;
+            pollers.push(poller);
+        }
         let write = async {
             let xid = run(&mut writer, "BEGIN; SELECT pg_current_xact_id()").await;
-            is_done.set(true);
             xid.parse::<u64>().unwrap()
         };
-        let poll = async |start: u64| {
-            let (mut poller, mut highest) = (pair.cluster.connect(1).await.unwrap(), 0);
-            pair.cluster
+        // Answers take turns, so each poller asks once, and their snapshots cover the registration closely.
+        let polls = pollers.iter_mut().zip(0..).map(async |(poller, turn)| {
+            cluster
                 .host()
-                .sleep(Duration::from_micros(100 * start))
+                .sleep(Duration::from_micros(100 * turn))
                 .await;
-            while !is_done.get() {
-                highest = run(
-                    &mut poller,
-                    "SELECT pg_snapshot_xmin(pg_current_snapshot())",
-                )
-                .await
-                .parse()
-                .unwrap();
-            }
-            highest
-        };
-        let late = async {
-            pair.cluster.host().sleep(Duration::from_millis(100)).await;
-            write.await
-        };
-        let (xid, horizons) = zip(late, join_all((0..16).map(poll))).await;
+            run(poller, XMIN).await.parse().unwrap()
+        });
+        let (xid, horizons) = zip(write, join_all(polls)).await;
         assert!(
             horizons.iter().all(|horizon: &u64| *horizon <= xid),
             "{xid}, {horizons:?}"

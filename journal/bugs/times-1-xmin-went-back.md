@@ -10,10 +10,10 @@ Status: mended; never released
 
 **Fix.** One row holds the highest `xmin` that has been given out. A call reads it at its own snapshot, answers no lower, and raises it before it answers higher. The caller's own writes count too, as in PostgreSQL, since others rely on its answer. [The options](../open-writers.md#keeping-xmin-from-going-back) has the alternatives.
 
-**What is left.** Answers from before cluster version 9 are not recorded, so the first call after `finalize` can go back once. That is from reading, and is among the known issues. Two calls that overlap are in no order.
+**What is left.** Answers from before cluster version 9 are not recorded, so the first call after `finalize` [can go back once](xmin-goes-back-once-at-finalize.md). Two calls that overlap are in no order.
 
 **Cost.** A transfer does nothing more. The caller reads one more row, and makes a small commit whenever `xmin` has risen. Those commits take turns on one row.
 
-**Test.** Three stories in `testing/sim/tests/waits/transaction_ids.rs`, one under load while leaders change, with the planted bug `keep-no-floor-under-xmin`. Two cases in `tests/known-bugs/cases/transaction_ids.py`.
+**Test.** Three stories in `testing/sim/tests/waits/transaction_ids.rs`, one under load while leaders change, with the planted bug `keep-no-floor-under-xmin`. Two mended cases in `tests/known-bugs/cases/transaction_ids.py`.
 
 The story `no_id_is_given_out_that_a_snapshot_has_already_called_ended` stopped catching its planted bug, since its 16 looping pollers queued at the floor and took few snapshots. It has 100 pollers that ask once each, 0.1 ms apart, and the same assertion.

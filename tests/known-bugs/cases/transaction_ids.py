@@ -4,6 +4,7 @@ import time
 from itertools import pairwise
 
 from rig import beside, case, expect
+from upgraded_bodies import open_old
 
 XMIN = "SELECT pg_snapshot_xmin(pg_current_snapshot())::text"
 
@@ -69,3 +70,17 @@ def xmin_waits_for_a_writer_that_is_run_again_unseen_with_the_same_number(db):
         read = reader(upto)
         writer.error("COMMIT")
         expect(not has_passed or read == reader(upto), f"xmin had passed and the reader saw {read} up to {last}, where there is now {reader(upto)}")
+
+
+@case("wrong", coordinators=1, control=False)
+def xmin_does_not_go_back_as_an_upgrade_is_finalized(db):
+    """journal/bugs/xmin-goes-back-once-at-finalize.md."""
+    open_old(db, "overflow-8")
+    poller, other = db.session(), db.session()
+    poller("CREATE TABLE unrelated (id int PRIMARY KEY)")
+    other("BEGIN", "INSERT INTO unrelated VALUES (1) RETURNING id")
+    before = int(poller(XMIN)[0][0])
+    while db.command("upgrade", "finalize").returncode:
+        time.sleep(0.5)
+    time.sleep(3)
+    expect(int(poller(XMIN)[0][0]) >= before, "xmin went back")

@@ -12,7 +12,7 @@ Status: mended; never released
 
 **What is left.** Answers from before cluster version 9 are not recorded, so the first call after `finalize` [can go back once](xmin-goes-back-once-at-finalize.md). Two calls that overlap are in no order.
 
-**Cost.** A transfer does nothing more. The caller reads one more row, and makes a small commit whenever `xmin` has risen. Those commits take turns on one row.
+**Cost.** A transfer does nothing more. The caller reads one more row, and makes a small commit whenever `xmin` has risen. Those commits take turns on one row. On a debug build and a busy machine, the median call took 2.2 ms against 0.8 ms before, and 17.6 ms against 3.8 ms with 16 pollers in tight loops. That is one run of each.
 
 **Test.** Three stories in `testing/sim/tests/waits/transaction_ids.rs`, one under load while leaders change, with the planted bug `keep-no-floor-under-xmin`. Two mended cases in `tests/known-bugs/cases/transaction_ids.py`.
 

@@ -17,6 +17,12 @@ def importing(harm, **options):
     return case(harm, control=False, coordinators=1, **{"seconds": 180, **options})
 
 
+def as_postgres(program, *words):
+    done = subprocess.run([program, *map(str, words)], user="postgres", cwd="/", env={"PATH": "/usr/lib/postgresql/15/bin:/bin"}, capture_output=True, text=True)
+    if done.returncode:
+        raise RuntimeError(f"{program}: {done.stderr}")
+
+
 class Move:
     """The import of the source's database `shop` into the cluster's database `name`."""
 
@@ -87,11 +93,6 @@ def moving(db, *schema, locale=""):
 def replaced_source(move, keeps_slots=False, is_behind=True, is_promoted=True):
     """After the block, a standby or a restored disk takes the source's place and address. If it `is_behind`, it lacks what the block has committed."""
     folder = Path(move.old()("SHOW data_directory")[0][0])
-
-    def as_postgres(program, *words):
-        done = subprocess.run([program, *map(str, words)], user="postgres", cwd="/", env={"PATH": "/usr/lib/postgresql/15/bin:/bin"}, capture_output=True, text=True)
-        if done.returncode:
-            raise RuntimeError(f"{program}: {done.stderr}")
 
     def copy():
         move.old()("ALTER SYSTEM SET wal_keep_size = 256", "SELECT pg_reload_conf()")

@@ -8,8 +8,6 @@
 //! On the way back no process of the importer's runs, so a gap could be anywhere. A source that has run
 //! without a restart since the cutover has none. Any other has all of its rows compared.
 
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
 use tokio_postgres::Client;
 
@@ -17,8 +15,6 @@ use crate::Lsn;
 use crate::run::BEGIN_AGAIN;
 use crate::sql::{self, literal};
 use crate::state::{Sides, State};
-
-const POLL_EVERY: Duration = Duration::from_millis(5);
 
 /// Makes the witness, in a schema that has the import's name. A table would be sent to the subscribers of a publication `FOR ALL TABLES`.
 pub async fn create_witness(State { name, .. }: &State, source: &Client) -> Result<()> {
@@ -75,19 +71,4 @@ pub async fn record_start(source: &Client, cluster: &Client) -> Result<()> {
 /// Whether the source may have restarted since [`record_start`].
 pub async fn may_have_restarted(state: &State, source: &Client) -> Result<bool> {
     Ok(state.source_started_at != Some(started_at(source).await?))
-}
-
-/// Waits until each standby that follows the source has flushed all of its log so far.
-/// Otherwise a failover could bring back a source that is open, or that lacks what the cluster gave it.
-pub async fn await_standbys(source: &Client) -> Result<()> {
-    let now = sql::row(source, "SELECT pg_current_wal_flush_lsn()").await?;
-    let lagging = format!(
-        "SELECT FROM pg_stat_replication r JOIN pg_stat_activity a USING (pid)
-         WHERE a.datid IS NULL AND r.state = 'streaming' AND replay_lsn IS NOT NULL AND flush_lsn < '{}'",
-        now.text(0)
-    );
-    while sql::exists(source, &lagging).await? {
-        tokio::time::sleep(POLL_EVERY).await;
-    }
-    Ok(())
 }

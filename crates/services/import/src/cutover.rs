@@ -13,6 +13,7 @@ use tokio_postgres::Client;
 use crate::definitions::{self, Definitions};
 use crate::dump::{self, Stage};
 use crate::sequences::{self, Positions, SequenceSetter};
+use crate::standbys::Standbys;
 use crate::state::{self, Lock, Phase, Sides, State};
 use crate::{
     Import, continuity, database, guard, obstacles, removal, sql, subscriber_limits, views,
@@ -24,6 +25,8 @@ const SHORT_LAG: Duration = Duration::from_secs(1);
 const CATCH_UPS: usize = 20;
 /// With the pauses between them, these last for about half a minute.
 const ATTEMPTS: usize = 15;
+/// How long going back waits for the source's standbys.
+const STANDBY_PATIENCE: Duration = Duration::from_secs(30);
 const GO_BACK_BY_DUMP: &str = "hint: to go back, stop your applications, and restore a dump of the cluster into a new database";
 
 pub struct CutoverOptions {
@@ -57,7 +60,11 @@ impl Import<'_> {
                 stay(&sides).await?;
                 None
             }
-            Phase::Open => None,
+            Phase::Open => {
+                let is_closed = guard::source::closer(&sides.source).await?.is_some();
+                ensure!(is_closed, guard::source::IS_LOST);
+                None
+            }
             Phase::Following | Phase::CuttingOver => match self.switch(&sides, options).await {
                 Ok(pause) => Some(pause),
                 Err(error) => {
@@ -79,6 +86,10 @@ impl Import<'_> {
         sides.state.ensure_provable()?;
         let definitions = Definitions::stored(&sides.cluster).await?;
         let limits = self.prepare(sides, &definitions, options).await?;
+        let mut standbys = Standbys::default();
+        standbys
+            .await_all(&sides.source, options.longest_pause)
+            .await?;
         let mut setter = catch_up_closely(sides).await?;
         let (
             Sides {
@@ -107,7 +118,7 @@ impl Import<'_> {
             let positions = guard::source::close_sequences(source, &evictor).await?;
             source.batch_execute("SET statement_timeout = 0").await?;
             setter.set(positions, cluster).await?;
-            continuity::await_standbys(source).await?;
+            standbys.await_all(source, options.longest_pause).await?;
             if options.way_back.is_some() {
                 way_back::start(state, cluster).await?;
             }
@@ -249,10 +260,13 @@ impl Import<'_> {
             is_closed || state.phase == Phase::Returned,
             "the source has lost its guard, so it may have writes that the cluster lacks, or lack the cluster's\n{GO_BACK_BY_DUMP}"
         );
+        let mut standbys = Standbys::default();
         if state.phase == Phase::Open {
             self.tidy(&sides).await?;
             way_back::check_schemas(&sides).await?;
+            guard::source::check_positions(&sequences::read(cluster).await?, source).await?;
             self.tell("waiting for the source to catch up");
+            standbys.await_all(source, STANDBY_PATIENCE).await?;
             way_back::drain(&sides).await?;
             self.refresh_views_or_warn(source, cluster, source).await?;
             way_back::drain(&sides).await?;
@@ -268,7 +282,9 @@ impl Import<'_> {
                 way_back::drain(&sides).await?;
             }
             self.prove_source_whole(&sides).await?;
-            continuity::await_standbys(source).await?;
+            standbys.await_all(source, STANDBY_PATIENCE).await.map_err(|error| {
+                anyhow!("{error:#}\nnote: neither side takes writes. Run this again, or `ledgerline import cutover` to stay on the cluster")
+            })?;
             positions = Some(sequences::read(cluster).await?);
             let has_returned = Phase::Returning.advance(Phase::Returned, cluster).await?;
             state::still(has_returned || state.phase == Phase::Returned)?;

@@ -42,7 +42,7 @@ impl Definitions {
                UNION ALL SELECT name, w.xmin::text FROM relations r JOIN pg_rewrite w ON ev_class = r.oid
                UNION ALL SELECT name, p.xmin::text FROM relations r JOIN pg_policy p ON polrelid = r.oid
                UNION ALL SELECT name, (t.oid, tgname, tgenabled, tgfoid, tgtype, tgattr, tgargs, tgqual)::text
-                 FROM relations r JOIN pg_trigger t ON tgrelid = r.oid AND tgname <> 'ledgerline_import'
+                 FROM relations r JOIN pg_trigger t ON tgrelid = r.oid AND tgname !~ '^ledgerline_import(_end)?$'
                UNION ALL SELECT name, (x.relname, indisunique, indisreplident, indkey, indclass, indexprs, indpred)::text
                  FROM relations r JOIN pg_index ON indrelid = r.oid AND indisvalid JOIN pg_class x ON x.oid = indexrelid
                UNION ALL SELECT coalesce('type ' || nullif(contypid, 0)::regtype, 'relation ' || conrelid::regclass),

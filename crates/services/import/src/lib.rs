@@ -42,6 +42,7 @@ mod sequences;
 mod settings;
 mod snapshot;
 mod sql;
+mod standbys;
 mod state;
 mod status;
 mod subscriber_limits;

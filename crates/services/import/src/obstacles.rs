@@ -53,7 +53,7 @@ fn questions() -> Vec<Question> {
         ),
         (
             "SELECT tgname || ' on ' || tgrelid::regclass FROM pg_trigger
-             WHERE tgenabled IN ('A', 'R') AND tgname <> 'ledgerline_import' AND (tgtype & 1 = 1 OR tgtype & 32 = 32)"
+             WHERE tgenabled IN ('A', 'R') AND tgname !~ '^ledgerline_import(_end)?$' AND (tgtype & 1 = 1 OR tgtype & 32 = 32)"
                 .to_owned(),
             "there can be no way back, because these triggers fire for replicas and would repeat their effects",
             "If you need one, run ALTER TABLE ... ENABLE TRIGGER on each, without ALWAYS or REPLICA.",

@@ -19,6 +19,9 @@ impl Import<'_> {
             sides.state.phase == Phase::Open,
             "only an import that has been cut over can be finished\nhint: see `ledgerline import status`"
         );
+        if guard::source::closer(&sides.source).await?.is_none() {
+            self.warn(guard::source::IS_LOST);
+        }
         drop_feed(&sides).await?;
         sides
             .cluster

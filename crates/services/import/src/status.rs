@@ -4,7 +4,7 @@ use anyhow::Result;
 use tokio_postgres::Client;
 
 use crate::state::{Lock, Phase, State};
-use crate::{Import, copy, sql, way_back};
+use crate::{Import, copy, guard, sql, way_back};
 
 impl Import<'_> {
     /// Labels, and their values. What needs the source is left out if that cannot be reached.
@@ -41,6 +41,9 @@ impl Import<'_> {
         match self.source.connect().await {
             Ok(source) => {
                 state.check_source(&source).await?;
+                if state.phase == Phase::Open && guard::source::closer(&source).await?.is_none() {
+                    lines[0].1 = format!("cut over, but {}", guard::source::IS_LOST);
+                }
                 match state.phase {
                     Phase::Copying | Phase::Following | Phase::CuttingOver => {
                         lines.extend(lag(&state, &source).await?)

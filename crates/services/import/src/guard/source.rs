@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use tokio_postgres::Client;
 
 use super::function;
@@ -29,6 +29,8 @@ pub const CLOSER: &str = "SELECT coalesce(obj_description(n.oid, 'pg_namespace')
     FROM pg_namespace n JOIN pg_proc p ON p.pronamespace = n.oid
     WHERE nspname = 'ledgerline_import' AND proname = 'refuse_write' AND prosrc LIKE '%read_only_sql_transaction%'";
 pub const HOW_TO_LIFT: &str = "If no application writes to that import's cluster, run DROP SCHEMA ledgerline_import CASCADE on the source.";
+pub const IS_LOST: &str = "both sides take writes: the source has lost its guard, in a failover or a restore, or by hand\n\
+    hint: keep applications away from the source, and look there for writes that the cluster lacks";
 
 pub async fn closer(source: &Client) -> Result<Option<String>> {
     Ok(sql::texts(source, CLOSER).await?.pop())
@@ -179,19 +181,39 @@ pub async fn open(name: &str, positions: Option<Positions>, source: &Client) -> 
     Ok(is_removed)
 }
 
-async fn disarm(positions: Option<Positions>, source: &Client) -> Result<()> {
+/// Fails unless [`open`] could put the sequences at `positions`. Opening a sequence gives it new
+/// storage, so the rollback undoes even `setval`.
+pub async fn check_positions(positions: &Positions, source: &Client) -> Result<()> {
     source.batch_execute("BEGIN").await?;
-    // A guard that 0.5.0 made has closed no sequence.
+    if open_sequences(source).await? {
+        sequences::set(positions, source).await.map_err(|error| {
+            anyhow!("the source's sequences cannot take the cluster's values: {error:#}\n\
+                hint: if a sequence was made or changed on the cluster after the cutover, do the same on the source")
+        })?;
+    }
+    Ok(source.batch_execute("ROLLBACK").await?)
+}
+
+/// Returns false for a guard that 0.5.0 made, which has closed no sequence.
+async fn open_sequences(source: &Client) -> Result<bool> {
     let has_sequences = "SELECT WHERE to_regproc('ledgerline_import.open_sequences') IS NOT NULL";
-    if sql::exists(source, has_sequences).await? {
+    let has_sequences = sql::exists(source, has_sequences).await?;
+    if has_sequences {
         source
             .batch_execute("SELECT ledgerline_import.open_sequences()")
             .await?;
     }
+    Ok(has_sequences)
+}
+
+async fn disarm(positions: Option<Positions>, source: &Client) -> Result<()> {
+    source.batch_execute("BEGIN").await?;
+    open_sequences(source).await?;
     sequences::set(positions.iter().flatten(), source).await?;
     let disarm = format!(
-        "DROP FUNCTION IF EXISTS ledgerline_import.guard_ddl CASCADE; {}; COMMIT",
-        function("refuse_write", "trigger", "RETURN NULL;")
+        "DROP FUNCTION IF EXISTS ledgerline_import.guard_ddl CASCADE; {}; {}; COMMIT",
+        function("refuse_write", "trigger", "RETURN NULL;"),
+        function("exhaust_sequences", "trigger", "RETURN NULL;")
     );
     Ok(source.batch_execute(&disarm).await?)
 }
@@ -200,7 +222,8 @@ async fn remove(source: &Client) -> Result<bool> {
     let mut are_dropped = true;
     for table in tables::writable(source).await? {
         let drop = format!(
-            "SET LOCAL lock_timeout = '200ms'; DROP TRIGGER IF EXISTS ledgerline_import ON {table}"
+            "SET LOCAL lock_timeout = '200ms'; DROP TRIGGER IF EXISTS ledgerline_import ON {table};
+             DROP TRIGGER IF EXISTS ledgerline_import_end ON {table}"
         );
         are_dropped &= source.batch_execute(&drop).await.is_ok();
     }

@@ -10,7 +10,7 @@ from steps import until
 PAYMENTS = "CREATE TABLE payments (id int PRIMARY KEY)"
 
 
-@importing("hang", alone=True)
+@importing("hang")
 def a_table_that_is_added_as_the_hint_says_goes_back(db):
     """A subscription's first copy of a table fires statement triggers, as COPY does."""
     with moving(db, PAYMENTS) as move:
@@ -30,7 +30,7 @@ def a_table_that_is_added_as_the_hint_says_goes_back(db):
         expect(move.old()("SELECT * FROM refunds") == [(1,)], "the source lacks the refund")
 
 
-@importing("hang", alone=True)
+@importing("hang")
 def going_back_keeps_an_id_that_was_widened_on_both_sides(db):
     """The source's sequence stays closed meanwhile."""
     with moving(db, "CREATE TABLE payments (id serial PRIMARY KEY)") as move:
@@ -49,7 +49,7 @@ def going_back_keeps_an_id_that_was_widened_on_both_sides(db):
         expect(errors == [None, "25006"], f"the sides answer {errors}, after: {undo.stderr.splitlines()[-1:]}")
 
 
-@importing("hang", alone=True)
+@importing("hang")
 def a_restored_dump_of_a_closed_source_is_opened_as_the_manual_says(db):
     """A dump does not keep the sequences' OIDs."""
     with moving(db, "CREATE TABLE payments (id serial PRIMARY KEY)", "INSERT INTO payments DEFAULT VALUES") as move:
@@ -66,7 +66,7 @@ def a_restored_dump_of_a_closed_source_is_opened_as_the_manual_says(db):
         expect(not error, f"an insert gets {error}, and the sequence ends at {archive('SELECT seqmax FROM pg_sequence')}")
 
 
-@importing("wrong", alone=True)
+@importing("wrong")
 def a_closed_source_gives_no_number_after_the_cluster_restarts_an_identity(db):
     """The subscriber restarts the source's sequence too."""
     with moving(db, "CREATE TABLE payments (id serial PRIMARY KEY)", "INSERT INTO payments DEFAULT VALUES") as move:
@@ -75,3 +75,18 @@ def a_closed_source_gives_no_number_after_the_cluster_restarts_an_identity(db):
         move.new()("TRUNCATE payments RESTART IDENTITY", "INSERT INTO payments SELECT FROM generate_series(1, 2)")
         expect(until(lambda: move.old()("SELECT count(*) FROM payments") == [(2,)], 40), "the source does not follow")
         expect(move.old().error("SELECT nextval('payments_id_seq')"), "the closed source gave a number that the cluster has given")
+
+
+@importing("hang", alone=True)
+def a_closed_sources_sequences_can_be_widened_renamed_and_made_anew(db):
+    tickets = "CREATE TABLE tickets (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY)"
+    with moving(db, tickets, "CREATE SCHEMA early", "CREATE SEQUENCE early.moved MAXVALUE 7", "CREATE SEQUENCE anew MAXVALUE 8") as move:
+        move.follow()
+        move("cutover", "--yes")
+        old, names = move.old(), ("tickets_id_seq", "late.moved", "anew")
+        old("ALTER TABLE tickets ALTER id TYPE bigint", "ALTER SCHEMA early RENAME TO late", "DROP SEQUENCE anew", "CREATE SEQUENCE anew MAXVALUE 9")
+        errors = [old.error(f"SELECT nextval('{name}')") for name in names]
+        expect(errors == ["2200H"] * 3, errors)
+        old("DROP SCHEMA ledgerline_import CASCADE")
+        ranges = [old(f"SELECT nextval(seqrelid), seqmax FROM pg_sequence WHERE seqrelid = '{name}'::regclass")[0] for name in names]
+        expect(ranges == [(1, 2**63 - 1), (1, 7), (1, 9)], ranges)

@@ -73,7 +73,7 @@ def expect_one_side_open(move, cutover):
     expect(took != [True, True], f"both sides acknowledged payment 1, after: {cutover.stdout.splitlines()[-1:]}")
 
 
-@importing("lost", alone=True)
+@importing("lost")
 def a_cutover_waits_for_a_synchronous_standby_that_is_restarting(db):
     """The source acknowledges no commit that this standby lacks, but for the importer's guard."""
     with moving(db, PAYMENTS) as move, standby_of(move) as standby:
@@ -118,5 +118,17 @@ def a_cutover_names_each_absent_standby_and_passes_a_level_one(db):
         move.old()("SELECT pg_drop_replication_slot('spare')")
         move("cutover", "--yes")
         move.old()("DROP SCHEMA ledgerline_import CASCADE")
-        for said in move("status"), move.refusal("cutover", "--yes"), move("finish", "--yes"):
+        for said in move("status"), move.refusal("cutover", "--yes"), move.refusal("finish", "--yes"):
             expect("both sides take writes" in said, said)
+
+
+@importing("lost", alone=True)
+def an_absent_standby_that_the_source_does_not_know_of_is_closed_too(db):
+    """It is asynchronous and has no slot, so the source keeps no trace of it."""
+    with moving(db, PAYMENTS) as move, standby_of(move) as standby:
+        move.follow()
+        standby.await_level()
+        standby.stop()
+        cutover = move.attempt("cutover", "--yes")
+        standby.take_over()
+        expect_one_side_open(move, cutover)

@@ -19,19 +19,23 @@ impl Import<'_> {
             sides.state.phase == Phase::Open,
             "only an import that has been cut over can be finished\nhint: see `ledgerline import status`"
         );
-        if guard::source::closer(&sides.source).await?.is_none() {
-            self.warn(guard::source::IS_LOST);
-        }
+        let is_closed = guard::source::closer(&sides.source).await?.is_some();
         drop_feed(&sides).await?;
         sides
             .cluster
             .batch_execute("UPDATE ledgerline_import.state SET has_way_back = false")
             .await?;
         way_back::remove(&sides).await?;
-        Ok(sides
+        sides
             .cluster
             .batch_execute("DROP SCHEMA ledgerline_import CASCADE")
-            .await?)
+            .await?;
+        ensure!(
+            is_closed,
+            "the import is finished, but {}",
+            guard::source::IS_LOST
+        );
+        Ok(())
     }
 
     /// Drops the cluster's copy, if the source has all that it does.

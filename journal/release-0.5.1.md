@@ -29,6 +29,7 @@ Nor have `ctid`, the order of triggers, or indexed functions' time zones.
 
 Regressions against 0.5.0 that are still open:
 
+- `pg_snapshot_xmin` can go back once, at the first call after `finalize`.
 - A client certificate beneath a P-521 or Ed448 authority, or beneath a constraint on directory names, is refused.
 - An argument that could be a cursor or a string gets `42725` where both overloads exist.
 - `BETWEEN` nested ten deep cannot be grouped by.
@@ -44,10 +45,10 @@ every transaction above READ COMMITTED tracks its reads. The server's own do not
 - The generator of statements for the twin, and its search of 50,000.
 - Tests for about 28 of the older known issues.
 - Lockout by wrong passwords, and running out of OIDs.
-- DDL at a source that no superuser closed.
+- DDL at a source that no superuser closed, and standbys that their source does not know of.
 - All work on speed, and on the lesser deviations. Their cases are in the tree, and are expected to fail.
-- Five changes to commit, locks or recovery have simulated tests, and were read, but have no model: `5114dbbe`, `c9400c0d`,
-  `557056c3`, `356b684b` and `cadc7012`.
+- Six changes to commit, locks or recovery have simulated tests, and were read, but have no model: `5114dbbe`, `c9400c0d`,
+  `557056c3`, `356b684b`, `cadc7012` and `77d6b04e`.
 - `format-9.txt` pins only what format 8 did.
 
 ## Targets that are missed
@@ -68,15 +69,25 @@ The machine was shared with compilers, at a load of 55 to 130, so these say litt
 | 1,000 calls of a SQL function that reads a row | 43 ms | 500 ms |
 | the same, `STRICT` with a `CASE` | 27 ms | 245 ms |
 | a locking loop | 63 ms | 329 ms |
-| `pg_current_snapshot()` | 1 ms | 3.5 ms |
+| `pg_current_snapshot()`, which asks every shard | 1 ms | 3.5 ms |
+| the same, before and after `xmin` got its floor, with one poller and with 16, in a debug build | 0.8 and 3.8 ms | 2.2 and 17.6 ms |
 | a cutover's pause, with 100 tables | 0.2 to 0.3 s | 0.8 to 1.0 s |
 
 The loss of `wallet` is not traced, and may be the host's noise. It is the first thing to measure again.
+
+## Tests that were changed
+
+- The drill's consumer of the change feed starts again after a recovery that may have lost commits, and not only after one that discarded some.
+- The binder's test of expansion nests `BETWEEN` around a volatile call, since any other subject is now shared.
+- `no_id_is_given_out_that_a_snapshot_has_already_called_ended` has 100 pollers that ask once, since looping ones queue at the floor. It catches its planted bug.
+- The frame's test pins versions 7 to 9.
 
 ## Leads
 
 - Waiting for a rollback's locks to be released was tried and undone. With it, a cancelled procedure's last write
   appeared without its earlier step. A rewind may be able to overtake a waiting write. It was not seen without that change.
 - A paused coordinator served one `FETCH` of rows that a recovery had discarded.
+- By reading only: a superuser's `ALTER TABLE` can draw from a closed source's sequences, and a coordinator that
+  does not answer is passed over when `xmin` is worked out.
 - `note_unproven` merges its spans, so it may doubt more commits than it must.
 - Each seen once at a high load, and not traced: a gap of 1.514 s as a region was cut off, and an idle second that cost too much.

@@ -10,4 +10,4 @@ Status: mended
 
 **Fix.** It also looks for state in its store.
 
-**Test.** `oracles::oracles_whose_logs_are_cut_to_nothing_restart_together`, with the planted bug `take-a-cut-log-for-a-wiped-disk`.
+**Test.** `oracles::oracles_whose_logs_are_cut_to_nothing_restart_together`, and `oracles_whose_logs_are_cut_to_nothing_open_their_replicas_unaided` with the planted bug `take-a-cut-log-for-a-wiped-disk`.

@@ -247,8 +247,8 @@ fn nor_do_they_read_old_rows_before_they_have_been_told() {
 }
 
 /// Cuts the cluster in two, runs `recover` on each side in turn, and heals it. The first node of a
-/// side is an oracle.
-async fn recover_on_both_sides(cluster: &Cluster<'_>, sides: [&[&str]; 2]) {
+/// side is an oracle. The older sessions must end if `may_lose_commits`, and must otherwise go on.
+async fn recover_on_both_sides(cluster: &Cluster<'_>, sides: [&[&str]; 2], may_lose_commits: bool) {
     fill(cluster).await;
     let (mut coordinators, mut sessions) = (Vec::new(), Vec::new());
     for name in ["coordinator-2", "coordinator-3"] {
@@ -277,7 +277,9 @@ async fn recover_on_both_sides(cluster: &Cluster<'_>, sides: [&[&str]; 2]) {
     cluster.sim.network().heal();
     cluster.sim.sleep(A_WHILE).await;
     for (coordinator, session) in coordinators.iter().zip(&mut sessions) {
-        coordinator.reconnect(session).await;
+        if may_lose_commits {
+            coordinator.reconnect(session).await;
+        }
         session.query("UPDATE t SET n = n + 1").await.unwrap();
     }
     for session in &mut sessions {
@@ -290,7 +292,7 @@ async fn recover_on_both_sides(cluster: &Cluster<'_>, sides: [&[&str]; 2]) {
 fn of_two_sides_that_each_restored_the_map_one_serves_all_once_the_cut_heals() {
     tell_catching(&["restore-to-a-rivals-version"], async |cluster| {
         let sides = [&["oracle-1", "data-1"][..], &["oracle-3", "data-3"]];
-        recover_on_both_sides(cluster, sides).await;
+        recover_on_both_sides(cluster, sides, true).await;
     });
 }
 
@@ -298,6 +300,8 @@ fn of_two_sides_that_each_restored_the_map_one_serves_all_once_the_cut_heals() {
 fn so_does_one_that_restored_the_map_while_the_other_gave_up_its_data_nodes() {
     tell(async |cluster| {
         let first = ["oracle-1", "oracle-2", "data-1"];
-        recover_on_both_sides(cluster, [&first, &["oracle-3", "data-2", "data-3"]]).await;
+        // Each side has a majority of one role, which shows that its last copies of the other are whole.
+        let second = ["oracle-3", "data-2", "data-3"];
+        recover_on_both_sides(cluster, [&first, &second], false).await;
     });
 }

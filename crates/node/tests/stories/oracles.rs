@@ -7,6 +7,8 @@ use std::time::Duration;
 use base::GroupId;
 use futures_util::future::select;
 use node::{Admin, Config, NodeState, Objection, Refusal, Spread, StartError};
+use placement::Survey;
+use rpc::Links;
 
 use crate::cluster::{
     A_WHILE, Cluster, DATA, ORACLES, everyone, has_leaders, integers, node, tell, tell_catching,
@@ -113,12 +115,18 @@ fn oracles_whose_logs_are_cut_to_nothing_restart_together() {
 }
 
 /// One that took its disk for wiped would open nothing until it had heard from a data node.
+/// A crash takes back some of the cuts, which are not synced, so each oracle is looked at.
 #[test]
 fn oracles_whose_logs_are_cut_to_nothing_open_their_replicas_unaided() {
     tell_catching(&["take-a-cut-log-for-a-wiped-disk"], async |cluster| {
         let others = crash_with_empty_logs(cluster).await;
         cluster.start(&ORACLES);
-        assert!(cluster.settled().await.established);
+        cluster.sim.sleep(A_WHILE).await;
+        let links = Links::new(&cluster.sim.host());
+        let seeds = ORACLES.map(|it| cluster.machine(it).address());
+        let survey = Survey::take(&links, &seeds).await.unwrap();
+        let replicas = (survey.reports.values()).filter_map(|it| it.replica(GroupId::ORACLE));
+        assert_eq!(replicas.count(), ORACLES.len());
         others.iter().for_each(|it| it.resume());
         assert!(has_leaders(&cluster.settled().await));
     });

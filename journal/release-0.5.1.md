@@ -36,8 +36,12 @@ Regressions against 0.5.0 that are still open:
 - A routine's unordered `LIMIT` over a vast join by equalities sorts the join.
 - A limited loop with a stable condition can get `40001` when over 4,096 rows lie beyond its limit.
 
-One more was caught only when the branches were first tested together. An assertion in `statement_reader` held that
-every transaction above READ COMMITTED tracks its reads. The server's own do not, so no index of 0.4.0 was renewed.
+Two more were caught only when the branches were first tested together, and are mended.
+
+- An assertion in `statement_reader` held that every transaction above READ COMMITTED tracks its reads. The server's own do not,
+  so no index of 0.4.0 was renewed.
+- In about one run of four, a second `recover` gave another time for the cut than the first had, since each works out its own
+  calendar. It repeats the time in the file of discarded commits.
 
 ## Not reached
 
@@ -81,6 +85,9 @@ The loss of `wallet` is not traced, and may be the host's noise. It is the first
 - The binder's test of expansion nests `BETWEEN` around a volatile call, since any other subject is now shared.
 - `no_id_is_given_out_that_a_snapshot_has_already_called_ended` has 100 pollers that ask once, since looping ones queue at the floor. It catches its planted bug.
 - The frame's test pins versions 7 to 9.
+- Of the two stories of `recover` on both sides of a cut, one demands that older sessions end. The other demands that they go on,
+  as it did in 0.5.0, since neither side's recovery loses a commit.
+- The planted bug `take-a-cut-log-for-a-wiped-disk` has a story of its own. The old one caught it only by the luck of a seed.
 
 ## Leads
 
@@ -89,5 +96,7 @@ The loss of `wallet` is not traced, and may be the host's noise. It is the first
 - A paused coordinator served one `FETCH` of rows that a recovery had discarded.
 - By reading only: a superuser's `ALTER TABLE` can draw from a closed source's sequences, and a coordinator that
   does not answer is passed over when `xmin` is worked out.
+- By reading only: if `recover` is run on both sides of a partition, which the manual forbids, and neither loses a commit, then a
+  session on the losing side outlives whatever it committed there afterwards.
 - `note_unproven` merges its spans, so it may doubt more commits than it must.
 - Each seen once at a high load, and not traced: a gap of 1.514 s as a region was cut off, and an idle second that cost too much.

@@ -161,12 +161,14 @@ fn header(cut: Option<Timestamp>, calendar: &Calendar) -> String {
 }
 
 /// The file of what was discarded after `cut`, if it is `path` or the newest such beside that.
-pub fn find(path: &Path, cut: Timestamp) -> Option<PathBuf> {
-    let is_of_cut = |path: &PathBuf| {
-        let file = File::open(path).map(|it| BufReader::new(it.take(MAX_HEADER_BYTES)));
+/// With it comes the time that it gives for `cut`, which a later calendar could put otherwise.
+pub fn find(path: &Path, cut: Timestamp) -> Option<(PathBuf, String)> {
+    let with_time = |path: PathBuf| {
+        let file = File::open(&path).map(|it| BufReader::new(it.take(MAX_HEADER_BYTES)));
         let header = file.ok().and_then(|it| it.lines().next()?.ok());
         let header = header.and_then(|line| serde_json::from_str::<Value>(&line).ok());
-        header.is_some_and(|header| header["timestamp"] == cut.to_string())
+        let header = header.filter(|header| header["timestamp"] == cut.to_string())?;
+        Some((path, header["discarded_after"].as_str()?.to_owned()))
     };
     let files = fs::read_dir(folder_of(path))
         .ok()?
@@ -176,7 +178,8 @@ pub fn find(path: &Path, cut: Timestamp) -> Option<PathBuf> {
         it.file_name() == path.file_name() || it.extension().is_some_and(|it| it == "jsonl")
     };
     files
-        .filter(|it| is_named(it) && it.is_file() && is_of_cut(it))
+        .filter(|it| is_named(it) && it.is_file())
+        .filter_map(with_time)
         .max()
 }
 

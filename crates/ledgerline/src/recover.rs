@@ -181,14 +181,11 @@ fn describe_past(loss: Loss, path: &Path, calendar: &Calendar) -> String {
     let Loss::After(cut) = loss else {
         return "it kept later commits, so transactions may be left in part".into();
     };
-    let file = discards::find(path, cut);
-    let file = file.map_or("the file that it named".into(), |it| {
-        it.display().to_string()
-    });
-    format!(
-        "it discarded every commit after {}, and wrote them to {file}",
-        time(cut, calendar)
-    )
+    let (file, time) = match discards::find(path, cut) {
+        Some((file, time)) => (file.display().to_string(), time),
+        None => ("the file that it named".into(), time(cut, calendar)),
+    };
+    format!("it discarded every commit after {time}, and wrote them to {file}")
 }
 
 /// What is at stake, for the question that comes before any node is evicted.

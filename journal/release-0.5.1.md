@@ -40,7 +40,7 @@ Two more were caught only when the branches were first tested together, and are 
 
 - An assertion in `statement_reader` held that every transaction above READ COMMITTED tracks its reads. The server's own do not,
   so no index of 0.4.0 was renewed.
-- In about one run of four, a second `recover` gave another time for the cut than the first had, since each works out its own
+- In two runs of five, a second `recover` gave another time for the cut than the first had, since each works out its own
   calendar. It repeats the time in the file of discarded commits.
 
 ## Not reached
